@@ -420,7 +420,8 @@ LC_API lc_status lc_isave(lc_comm* comm, const void* data, uint64_t bytes, lc_re
 
 /* Finds the newest checkpoint whose save may have succeeded on any rank, even on a lost one. Gives
  * each part to one rank: that which saved it, or another if that is not in `comm`. Each part has
- * two copies again afterwards. If one has none, it returns LC_ERR_CHECKPOINT_LOST. */
+ * two copies again afterwards. If one has none, or the newest cannot be known, it returns
+ * LC_ERR_CHECKPOINT_LOST and changes nothing. */
 LC_API lc_status lc_restore(lc_comm* comm);
 LC_API lc_status lc_irestore(lc_comm* comm, lc_request** request);
 

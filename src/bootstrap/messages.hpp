@@ -18,8 +18,9 @@
 
 namespace lc::bootstrap {
 
-// Of everything in this file.
-inline constexpr char kVersion = '9';
+// Of everything in this file. It is sent as a character, of which '0' would be the first.
+inline constexpr int kVersionNumber = 10;
+inline constexpr char kVersion = '0' + kVersionNumber;
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
@@ -229,11 +230,9 @@ struct Admission {
   JobName name;               // ...with a launcher's numbers.
   uint64_t predecessors = 0;  // At least as many as have had its place.
   uint8_t keeps_tethers = 0;
-  uint8_t has_had_a_checkpoint = 0;
 
   auto fields() {
-    return std::tie(job, generation, lineup, job_commands, name, predecessors, keeps_tethers,
-                    has_had_a_checkpoint);
+    return std::tie(job, generation, lineup, job_commands, name, predecessors, keeps_tethers);
   }
 };
 

@@ -279,7 +279,7 @@ bool RejoinHost::holds_a_place(const Selection& selection) const {
     return true;
   // A program without a checkpoint may keep copies of its own, on any two machines.
   const bool may_lose_several =
-      own_.has_spares != 0 && losses_in(selection.chosen).left.knows_of_a_checkpoint;
+      own_.has_spares != 0 && newest_of(losses_in(selection.chosen).left.marks).checkpoint;
   return !can_do_without(selection.chosen, may_lose_several ? claims_.size() : 1);
 }
 
@@ -367,7 +367,6 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 
 JoinResult RejoinHost::admit_all(const Selection& selection) {
   admission_ = {selection.job, generation_of_try(selection.chosen), lineup_of(selection.chosen)};
-  admission_.has_had_a_checkpoint = losses_in(selection.chosen).left.knows_of_a_checkpoint;
   std::ranges::fill(vacancies_.lasted, Duration::zero());
   vacancies_.claimed_until = Time(0);
   if (!listener_) return {};

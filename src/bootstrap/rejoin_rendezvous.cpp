@@ -132,7 +132,6 @@ std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration t
   std::optional<Answer> answer = attend(ranks, time_limit);
   if (!answer) return std::nullopt;
   remember_try(own_, answer->admission);
-  has_had_a_checkpoint_ |= answer->admission.has_had_a_checkpoint != 0;
   generation_tried_ = answer->admission.generation;
   return std::move(answer->joined);
 }

@@ -116,8 +116,6 @@ class RejoinRendezvous {
   // Random, and the same for all its launchers.
   uint64_t job() const { return own_.job; }
   uint64_t predecessors() const { return predecessors_; }
-  // Known even if our own ranks have come since, and have restored nothing yet.
-  bool has_had_a_checkpoint() const { return has_had_a_checkpoint_; }
   uint32_t members() const { return rendezvous_.members; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
 
@@ -171,7 +169,6 @@ class RejoinRendezvous {
   uint64_t predecessors_ = 0;
   uint64_t tethers_made_ = 0;
   bool host_keeps_tethers_ = false;
-  bool has_had_a_checkpoint_ = false;
   JobEnd shared_end_ = JobEnd::kNone;
   uint64_t generation_tried_ = 0;
 };

@@ -6,29 +6,42 @@ namespace lc::bootstrap {
 
 void Stock::add(const Stock& other) {
   ranks_without_state += other.ranks_without_state;
+  ranks.insert(ranks.end(), other.ranks.begin(), other.ranks.end());
   parts.insert(parts.end(), other.parts.begin(), other.parts.end());
-  knows_of_a_checkpoint |= other.knows_of_a_checkpoint;
-  knows_of_subgroups |= other.knows_of_subgroups;
+  marks.add(other.marks);
+}
+
+std::vector<CheckpointId> whole_checkpoints(std::vector<HeldPart> parts) {
+  std::ranges::sort(parts);
+  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  std::vector<CheckpointId> whole;
+  for (auto first = parts.begin(); first != parts.end();) {
+    const auto end = std::ranges::upper_bound(parts, first->checkpoint, {}, &HeldPart::checkpoint);
+    if (end - first == first->checkpoint.part_count) whole.push_back(first->checkpoint);
+    first = end;
+  }
+  return whole;
 }
 
 bool keeps_checkpoints(const Stock& left, uint32_t lost_nodes) {
-  if (lost_nodes > 1 && left.knows_of_subgroups) return false;
-  std::vector<HeldPart> parts = left.parts;
-  std::ranges::sort(parts, {}, [](const HeldPart& each) {
-    return std::tie(each.number, each.checkpoint, each.part_count, each.part);
+  if (lost_nodes >= left.marks.fewest_nodes) return false;
+  const std::vector<CheckpointId> whole = whole_checkpoints(left.parts);
+  const RankSet here = RankSet::of(left.ranks);
+  return std::ranges::all_of(left.marks.all, [&](const Mark& mark) {
+    if (mark.is_a_doubt() || std::ranges::binary_search(whole, mark.checkpoint)) return true;
+    RankSet places = mark.places;
+    bool is_followed = false;
+    for (const Mark& later : left.marks.all) {
+      if (!later.follows(mark)) continue;
+      is_followed = true;
+      places.remove(later.places);
+    }
+    // Only the places that have not moved on can still restore it, and from their own copies. So
+    // it matters only if those would be parted.
+    const bool some_stay = places.meets(here);
+    places.remove(here);
+    return is_followed && (!some_stay || places.empty());
   });
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
-  bool has_one = false;
-  for (auto first = parts.begin(); first != parts.end();) {
-    const auto end = std::find_if(first, parts.end(), [&](const HeldPart& each) {
-      return each.number != first->number || each.checkpoint != first->checkpoint;
-    });
-    const bool is_refuted = first->part_count == 0;
-    if (!is_refuted && end - first != first->part_count) return false;
-    has_one |= !is_refuted;
-    first = end;
-  }
-  return has_one || !left.knows_of_a_checkpoint;
 }
 
 }  // namespace lc::bootstrap

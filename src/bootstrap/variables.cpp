@@ -58,7 +58,7 @@ Fd socket_variable(const char* name) {
 
 Fd launcher_socket(const char* name) {
   Fd socket = socket_variable(name);
-  const std::string ours(1, kVersion);
+  const std::string ours = std::to_string(kVersionNumber);
   if (const std::string theirs = environment_value(kVersionVariable).value_or("3 or less");
       theirs != ours) {
     throw Error(

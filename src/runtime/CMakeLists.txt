@@ -19,6 +19,8 @@ add_library(latecomer SHARED
   buffer_table.cpp
   checkpoints/calls.cpp
   checkpoints/plan.cpp
+  checkpoints/store.cpp
+  checkpoints/strays.cpp
   comm_driver.cpp
   communicator.cpp
   communicator_buffers.cpp

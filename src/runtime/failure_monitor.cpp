@@ -29,6 +29,7 @@ void copy_withdrawals(const Group& parent, const Group& child) {
 }  // namespace
 
 FailureMonitor::~FailureMonitor() {
+  process_.strays().note_end(*this, /*is_orderly=*/false);
   if (is_served_) retry_on_bad_alloc([&] { process_.engine().detach(group_->id()); });
   if (id_is_taken_) return;
   retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
@@ -123,6 +124,7 @@ bool FailureMonitor::successor_taken() {
 }
 
 std::vector<JobRank> FailureMonitor::survivors() const {
+  if (blamed() == nullptr) return group_->members;
   std::vector<JobRank> survivors;
   for (Rank rank = 0; rank < group_->members.size(); ++rank) {
     if (!std::ranges::binary_search(*blamed(), rank)) survivors.push_back(group_->members[rank]);
@@ -173,7 +175,8 @@ void FailureMonitor::make_successor() {
   successor_ = std::make_shared<FailureMonitor>(
       process_,
       make_group(process_, protocol::recovery::id_after_shrink(group_->id()), survivors(),
-                 {place.file, place.generation + 1}, group_->info.algorithm, group_->branch));
+                 {place.file, place.generation + 1}, group_->info.algorithm, group_.get()));
+  has_made_its_successor_ = true;
   // A quicker rank may have copied the mark that this one had until it awaited the verdict.
   board_of(*successor_->group_).mark_withdrawn(successor_->group_->local_index(), false);
   copy_withdrawals(*group_, *successor_->group_);

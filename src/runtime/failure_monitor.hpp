@@ -17,7 +17,9 @@ namespace lc::runtime {
 class FailureMonitor {
  public:
   FailureMonitor(Process& process, std::shared_ptr<const Group> group)
-      : process_(process), group_(std::move(group)) {}
+      : process_(process), group_(std::move(group)) {
+    process_.strays().watch(*this);
+  }
   FailureMonitor(const FailureMonitor&) = delete;
   // Withdraws from a successor that was not taken.
   ~FailureMonitor();
@@ -49,12 +51,15 @@ class FailureMonitor {
   void await_late_verdict();
   // Whether a verdict lets this rank go on.
   bool has_successor() const;
+  bool has_made_its_successor() const { return has_made_its_successor_; }
+  // Whether the other survivors would wait for this rank in a successor that is yet to be made.
+  bool is_awaited() const { return has_successor() && !has_made_its_successor_; }
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
   bool successor_taken();
   // From the successor, unless that was taken. It cannot be taken afterwards.
   void withdraw();
-  // The job ranks that the verdict does not blame.
+  // The job ranks that no verdict blames.
   std::vector<JobRank> survivors() const;
 
  private:
@@ -89,6 +94,7 @@ class FailureMonitor {
   std::mutex mutex_;
   std::shared_ptr<FailureMonitor> successor_;
   bool successor_taken_ = false;
+  std::atomic<bool> has_made_its_successor_ = false;
 };
 
 }  // namespace lc::runtime

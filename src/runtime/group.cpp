@@ -8,7 +8,7 @@ namespace lc::runtime {
 
 std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                                         std::vector<JobRank> members, shm::CommMemory::Place place,
-                                        protocol::Algorithm algorithm, uint64_t branch) {
+                                        protocol::Algorithm algorithm, const Group* predecessor) {
   const bootstrap::Roster& roster = process.roster();
   std::vector<uint32_t> nodes;
   nodes.reserve(members.size());
@@ -32,7 +32,13 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
       std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
                                         recovery_bytes, net::body_key_of(roster.key), rows);
   memory->ledger().mechanisms().disable(process.tuning().disabled);
-  return std::make_shared<Group>(Group{info, std::move(members), std::move(memory), branch});
+  bootstrap::RankSet left_out;
+  if (predecessor != nullptr) {
+    left_out = bootstrap::RankSet::of(predecessor->members);
+    left_out.remove(bootstrap::RankSet::of(members));
+    left_out.insert(left_out.end(), predecessor->left_out.begin(), predecessor->left_out.end());
+  }
+  return std::make_shared<Group>(Group{info, std::move(members), std::move(memory), left_out});
 }
 
 }  // namespace lc::runtime

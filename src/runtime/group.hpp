@@ -13,9 +13,8 @@ struct Group {
   shm::CommInfo info;
   std::vector<JobRank> members;  // By rank.
   std::shared_ptr<shm::CommMemory> memory;
-  // Names the ranks that it was last split off with, or is 0. Unlike a split, a shrink keeps it,
-  // since those who are left out do not go on.
-  uint64_t branch = 0;
+  // By the shrinks that have led to it, or to one of the same ranks that it was made from.
+  std::vector<JobRank> left_out;
 
   CommId id() const { return info.id; }
   enum class Child : uint64_t { kStripe, kSplit, kCreate };
@@ -42,9 +41,10 @@ struct Group {
   }
 };
 
-// Maps the node's memory, at `place`. `members` include this process.
+// Maps the node's memory, at `place`. `members` include this process. It goes on from
+// `predecessor`, if there is one, which has them all.
 std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                                         std::vector<JobRank> members, shm::CommMemory::Place place,
-                                        protocol::Algorithm algorithm, uint64_t branch);
+                                        protocol::Algorithm algorithm, const Group* predecessor);
 
 }  // namespace lc::runtime

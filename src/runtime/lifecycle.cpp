@@ -48,8 +48,9 @@ std::unique_ptr<Communicator> open(const std::shared_ptr<Process>& process,
 
 std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, CommId id,
                                    std::vector<JobRank> members, shm::CommMemory::Place place,
-                                   Algorithm algorithm, uint64_t branch) {
-  auto group = make_group(*process, id, std::move(members), std::move(place), algorithm, branch);
+                                   Algorithm algorithm, const Group* predecessor) {
+  auto group =
+      make_group(*process, id, std::move(members), std::move(place), algorithm, predecessor);
   return open(process, std::make_shared<FailureMonitor>(*process, std::move(group)));
 }
 
@@ -118,10 +119,24 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   const auto file = ranks[lowest] == group.info.rank
                         ? own_file
                         : std::make_shared<Fd>(open_file_of(parent, ranks[lowest], fd_of(lowest)));
-  const uint64_t branch = members.size() == group.members.size()
-                              ? group.branch
-                              : fingerprint_of_bytes(std::as_bytes(std::span(members)));
-  return make(parent.process(), id, std::move(members), {file}, algorithm, branch);
+  const Group* predecessor = members.size() == group.members.size() ? &group : nullptr;
+  return make(parent.process(), id, std::move(members), {file}, algorithm, predecessor);
+}
+
+// It may save a checkpoint that no other rank hears of.
+void note_part(const Communicator& parent, std::span<const Rank> ranks) {
+  if (ranks.size() == parent.group().members.size()) return;
+  std::set<NodeId> nodes;
+  for (const Rank rank : ranks) nodes.insert(parent.group().layout().node_of(rank));
+  parent.process()->generation().checkpoints->note_subgroup(nodes.size());
+}
+
+void note_parts(const Communicator& parent, const std::vector<SplitRequest>& requests) {
+  std::map<int32_t, std::vector<Rank>> parts;
+  for (Rank rank = 0; rank < requests.size(); ++rank) {
+    if (requests[rank].color >= 0) parts[requests[rank].color].push_back(rank);
+  }
+  for (const auto& [color, ranks] : parts) note_part(parent, ranks);
 }
 
 std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_number,
@@ -183,7 +198,7 @@ void check(const Request& request) {
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
   // Before anything can fail, since only this tells the ranks that wait in the caller's allgather.
   auto exchange = config.allgather ? bootstrap::open_caller_exchange(config) : nullptr;
-  if (exchange) Process::knows_of_subgroups = true;
+  if (exchange) Process::has_a_callers_world = true;
   reserve_standard_streams();
   if (!exchange && bootstrap::is_restartable()) return join_restartable_job(config);
   const Settings settings = load_settings(config);
@@ -201,7 +216,7 @@ std::unique_ptr<Communicator> open_world(const std::shared_ptr<Process>& process
   std::vector<JobRank> everyone(process->roster().cards.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   auto world = make(process, kWorldId, std::move(everyone), {process->take_world_file()},
-                    Algorithm::kLatecomer, /*branch=*/0);
+                    Algorithm::kLatecomer, nullptr);
   // From the first commit on, a neighbour's silence is a loss.
   process->watchdog().await_line(kWorldId);
   return world;
@@ -233,9 +248,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 
   std::unique_ptr<Communicator> part;
   parent.run_and_hold(exchange, barrier);
-  if (exchange.state == Request::State::kSucceeded &&
-      std::ranges::count(requests, color, &SplitRequest::color) != std::ssize(requests))
-    Process::knows_of_subgroups = true;
+  if (exchange.state == Request::State::kSucceeded) or_abort([&] { note_parts(parent, requests); });
   if (color >= 0 && exchange.state == Request::State::kSucceeded)
     or_abort([&] { part = make_part(parent, exchange.number, requests, file, algorithm); });
   parent.run_held(barrier);
@@ -248,7 +261,6 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
   CreateExchange exchange(parent, ranks, gather);
-  if (ranks.size() < parent.group().members.size()) Process::knows_of_subgroups = true;
   const bool had_parent_failed = parent.group().memory->ledger().frozen();
   ExportedFd own_file;
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.
@@ -263,6 +275,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
   };
   std::shared_ptr<Fd> file;
   together([&] {
+    note_part(parent, ranks);
     file = std::make_shared<Fd>();
     own_file = offer_new_file(parent, *file);
   });
@@ -310,6 +323,8 @@ void close(Communicator& comm) {
   Request barrier{.call = {.kind = Kind::kFree}};
   // Nothing else would end the requests that are still open.
   retry_on_bad_alloc([&] { comm.run(barrier); });
+  if (barrier.state == Request::State::kSucceeded)
+    comm.process()->strays().note_end(comm.monitor(), /*is_orderly=*/true);
   // The rank may now exit at once, while its peers still lack a vote or the commit.
   if (barrier.state == Request::State::kSucceeded) comm.process()->engine().flush();
   if (comm.failure_told() || has_only_met_a_farewell(comm, barrier)) return;

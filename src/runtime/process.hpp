@@ -5,6 +5,7 @@
 #include "bootstrap/discovery.hpp"
 #include "protocol/plan/planner.hpp"
 #include "runtime/checkpoints/store.hpp"
+#include "runtime/checkpoints/strays.hpp"
 #include "runtime/fork.hpp"
 #include "runtime/idle_hook.hpp"
 #include "runtime/local_files.hpp"
@@ -57,18 +58,17 @@ class Process {
   static inline std::atomic<uint32_t> latest_generation = 0;
   // Nor may any communicator that had failed when such a rejoin was made.
   static inline std::atomic<Time> latest_rejoin_at{};
-  // Whether it knows of a communicator that some of the job's ranks were never in.
-  static inline std::atomic<bool> knows_of_subgroups = false;
+  // Whether it has made a world by the caller's allgather, whose checkpoint no rejoin tells of.
+  static inline std::atomic<bool> has_a_callers_world = false;
   struct Generation {
     uint32_t own = latest_generation;
     // The latest of all worlds that came of the same lc_init.
     std::shared_ptr<std::atomic<uint32_t>> of_line = std::make_shared<std::atomic<uint32_t>>(own);
-    // For each rejoin that led here, the generation that it made, and who was blamed before it.
-    std::vector<std::pair<uint32_t, std::vector<JobRank>>> rejoins;
     // All those worlds share it.
     std::shared_ptr<checkpoints::Store> checkpoints = std::make_shared<checkpoints::Store>();
   };
   Generation& generation() { return generation_; }
+  checkpoints::Strays& strays() { return strays_; }
 
   // See lc_keep_buffers.
   void keep_heap_until_exit() const;
@@ -108,6 +108,7 @@ class Process {
   Settings settings_;
   std::string transport_text_;
   Generation generation_;
+  checkpoints::Strays strays_;
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;

@@ -17,10 +17,16 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
                                        bootstrap::RejoinTry attempt, bool rejoins,
                                        bootstrap::Stage stage,
                                        const Process::Generation& generation) {
-  const auto connect = [&] { return std::move(attempt.exchange); };
+  checkpoints::Store& store = *generation.checkpoints;
+  checkpoints::Store::Pool pool;
+  const auto connect = [&] {
+    pool = store.pool(*attempt.exchange);
+    return std::move(attempt.exchange);
+  };
   auto world = open_world(
       std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, stage, connect));
   world->process()->generation() = generation;
+  store.take_share(std::move(pool), world->process()->roster());
   const uint32_t latest = Process::latest_generation;
   Process::latest_generation = std::max(latest, generation.own);
   const uint32_t latest_of_line = generation.of_line->exchange(generation.own);
@@ -35,13 +41,14 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
     Process::latest_rejoin_at = rejoined_at;
     throw;
   }
+  store.begin_epoch();
   return world;
 }
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
                                         const Time deadline, bool rejoins, bootstrap::Stage stage,
                                         const Process::Generation& generation,
-                                        bootstrap::RankReport report = {}) {
+                                        bootstrap::RankReport report) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
@@ -74,32 +81,17 @@ std::vector<JobRank> blamed_in(Communicator& failed) {
   return ranks;
 }
 
-bootstrap::Stock stock_of(checkpoints::Store& store) {
-  bootstrap::Stock stock{.knows_of_subgroups = Process::knows_of_subgroups};
-  const std::lock_guard lock(store.mutex);
-  if (store.user != nullptr && store.user->pending()) {
-    stock.knows_of_a_checkpoint = true;
-    return stock;
-  }
-  for (const checkpoints::Record& record : store.records) {
-    const checkpoints::Attempt& attempt = record.attempt;
-    stock.knows_of_a_checkpoint |= attempt.sealed != 0;
-    if (attempt.sealed == 0) stock.parts.push_back({attempt.number, attempt.checkpoint});
-    for (const checkpoints::Copy& copy : record.copies) {
-      stock.parts.push_back(
-          {attempt.number, attempt.checkpoint, attempt.part_count, copy.label.part});
-    }
-  }
-  return stock;
-}
-
 }  // namespace
 
 std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
   const Settings settings = load_settings(config);
   const bootstrap::Stage stage = bootstrap::begin_stage(config, settings);
+  const Process::Generation first;
+  first.checkpoints->outlast_restarts(stage);
+  bootstrap::RankReport report{.stock = first.checkpoints->stock()};
+  report.stock.ranks_without_state = 1;
   auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                         bootstrap::was_restarted(), stage, {});
+                         bootstrap::was_restarted(), stage, first, std::move(report));
   bootstrap::note_stage_joined(stage);
   return world;
 }
@@ -119,11 +111,11 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   // Through whichever of its worlds a line rejoins, the new one supersedes them all.
   Process::Generation next = old.generation();
   next.own = std::max(*next.of_line + 1, Process::latest_generation.load());
-  const bool is_latest = old.generation().own == *next.of_line;
-  next.rejoins.emplace_back(next.own, is_latest ? blamed_in(failed) : std::vector<JobRank>());
+  bootstrap::RankReport report{blamed_in(failed), next.checkpoints->stock()};
+  if (Process::has_a_callers_world) report.stock.marks.fewest_nodes = 2;
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.stage(), next, {blamed_in(failed), stock_of(*next.checkpoints)});
+                     old.stage(), next, std::move(report));
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;

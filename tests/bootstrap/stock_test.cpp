@@ -2,61 +2,60 @@
 
 #include <gtest/gtest.h>
 
-#include "bootstrap/strikes.hpp"
-
 namespace lc::bootstrap {
 namespace {
 
-// Of an attempt with three parts.
-Stock holding(uint64_t number, std::initializer_list<uint32_t> parts) {
-  Stock stock{.knows_of_a_checkpoint = true};
-  for (const uint32_t part : parts) stock.parts.push_back({number, 100 + number, 3, part});
+Stock holding(uint64_t number, const RankSet& savers, std::initializer_list<uint32_t> parts) {
+  const CheckpointId id{number, savers[0], static_cast<uint32_t>(savers.size())};
+  Stock stock{.marks = {{{number, id, savers, savers}}}};
+  for (const uint32_t part : parts) stock.parts.push_back({id, part});
   return stock;
 }
 
+const RankSet kThree{{0, 1, 2}};
+
 TEST(Stock, KeepsACheckpointOnlyWithACopyOfEveryPart) {
-  EXPECT_TRUE(keeps_checkpoints(holding(1, {2, 0, 1, 0}), 2));
-  EXPECT_FALSE(keeps_checkpoints(holding(1, {2, 0, 0}), 1));
+  EXPECT_TRUE(keeps_checkpoints(holding(1, kThree, {2, 0, 1, 0}), 2));
+  EXPECT_FALSE(keeps_checkpoints(holding(1, kThree, {2, 0, 0}), 1));
 }
 
 TEST(Stock, AnOlderCheckpointDoesNotStandInForANewerOne) {
-  Stock stock = holding(1, {0, 1, 2});
-  stock.add(holding(2, {0, 1}));
+  Stock stock = holding(1, kThree, {0, 1, 2});
+  stock.add(holding(2, kThree, {0, 1}));
   EXPECT_FALSE(keeps_checkpoints(stock, 1));
 }
 
-TEST(Stock, ASaveThatSomeRankRefutesIsNotMissed) {
-  Stock stock = holding(1, {0, 1, 2});
-  stock.add(holding(2, {0, 1}));
-  stock.add({.parts = {{2, 102}}});
+TEST(Stock, NorDoesThatOfAnotherSplit) {
+  Stock stock = holding(9, {{0, 1}}, {0, 1});
+  stock.add(holding(1, {{2, 3}}, {}));
+  EXPECT_FALSE(keeps_checkpoints(stock, 1));
+}
+
+TEST(Stock, ASaveThatNobodyHasMarkedIsNotMissed) {
+  Stock stock = holding(1, kThree, {0, 1, 2});
+  stock.add({.parts = holding(2, kThree, {0, 1}).parts});
   EXPECT_TRUE(keeps_checkpoints(stock, 1));
+}
+
+TEST(Stock, AStaleCheckpointMattersOnlyIfThoseWhoMayRestoreItWouldBeParted) {
+  Stock stock = holding(1, {{0, 1, 2, 3}}, {0});
+  stock.add(holding(2, {{2, 3}}, {0, 1}));
+  stock.ranks = {0, 1, 2};
+  EXPECT_TRUE(keeps_checkpoints(stock, 1));
+  stock.ranks = {2, 3};
+  EXPECT_TRUE(keeps_checkpoints(stock, 2));
+  stock.ranks = {0, 2, 3};
+  EXPECT_FALSE(keeps_checkpoints(stock, 1));
 }
 
 TEST(Stock, HoldingNothingWillDoOnlyIfNobodyHasSaved) {
   EXPECT_TRUE(keeps_checkpoints({}, 2));
-  EXPECT_FALSE(keeps_checkpoints(holding(1, {}), 1));
+  EXPECT_FALSE(keeps_checkpoints(holding(1, kThree, {}), 1));
 }
 
 TEST(Stock, SeveralNodesMayHoldTheCheckpointOfASubgroup) {
-  EXPECT_TRUE(keeps_checkpoints({.knows_of_subgroups = true}, 1));
-  EXPECT_FALSE(keeps_checkpoints({.knows_of_subgroups = true}, 2));
-}
-
-TEST(Strikes, MakeSickOnlyOneLauncherThatHasThreeInAnHour) {
-  using namespace std::chrono_literals;
-  Strikes strikes;
-  EXPECT_FALSE(strikes.add(2, 0, 1, 10min));
-  EXPECT_FALSE(strikes.add(2, 0, 2, 60min));
-  EXPECT_FALSE(strikes.add(2, 0, 2, 61min));
-  EXPECT_FALSE(strikes.add(2, 0, 3, 80min));
-  EXPECT_EQ(strikes.sick_member(3, 0min), 0U);
-  EXPECT_TRUE(strikes.add(2, 0, 4, 90min));
-  EXPECT_EQ(strikes.sick_member(4, 90min), 2U);
-  EXPECT_EQ(strikes.sick_member(4, 91min), 0U);
-  EXPECT_EQ(strikes.sick_member(5, 0min), 0U);
-  EXPECT_FALSE(strikes.add(2, 0, 5, 92min));
-  EXPECT_FALSE(strikes.add(2, 0, 6, 93min));
-  EXPECT_FALSE(strikes.add(2, 77, 7, 94min));
+  EXPECT_TRUE(keeps_checkpoints({.marks = {.fewest_nodes = 2}}, 1));
+  EXPECT_FALSE(keeps_checkpoints({.marks = {.fewest_nodes = 2}}, 2));
 }
 
 }  // namespace

@@ -255,10 +255,9 @@ class LeftOut(Faults):
         self.judge(log, may_lose=True)
         self.assertEqual(sorted(line[2] for line in log if line[3] == "lost"), ["0", "1"])
 
-    def test_survivors_can_if_a_verdict_has_blamed_the_rest(self) -> None:
-        log = self.play(5, 5, "rejoin", "blocking", f"1:2:{AT_RETURN}:kill", f"3:2:{AT_RETURN}:kill", may_lose=True)
-        has_verdict = any(line[3:] == ["failed", "true"] for line in log)
-        self.assertEqual(sum(line[3] == "done" for line in log), 5 if has_verdict else 0)
+    def test_two_restarted_ranks_raise_no_doubt_with_or_without_a_verdict(self) -> None:
+        log = self.play(5, 5, "rejoin", "blocking", f"1:2:{AT_RETURN}:kill", f"3:2:{AT_RETURN}:kill")
+        self.assertEqual(sum(line[3] == "done" for line in log), 5)
 
 
 class InOtherCalls(Faults):

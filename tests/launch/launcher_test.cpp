@@ -225,7 +225,7 @@ TEST(Launcher, OfAnotherVersionIsNamedAsTheCause) {
     Command job(kRun + options + "sh -c 'LATECOMER_INTERNAL_VERSION=1$LATECOMER_INTERNAL_VERSION " +
                 kMeet + "'");
     EXPECT_GT(job.wait(), 0);
-    EXPECT_THAT(job.err(), ContainsRegex("`latecomer run` has version 1[0-9] of start-up"));
+    EXPECT_THAT(job.err(), ContainsRegex("`latecomer run` has version 1[0-9][0-9] of start-up"));
   }
 }
 

@@ -69,9 +69,10 @@ TEST_F(SpareRuleTest, ASilentNode0IsNotLostWhileItMayHoldTheLastCopy) {
   launch::Rejoining report{.host = Reach::kSilent, .blamed = {0, 1}};
   report.stock = {.ranks_without_state = 1};
   EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
-  report.stock = {.parts = {{1, 7, 2, 0}}};
+  const bootstrap::CheckpointId saved{.number = 1, .part_count = 2};
+  report.stock = {.parts = {{saved, 0}}, .marks = {{{1, saved, {{0, 1}}, {{0, 1}}}}}};
   EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
-  report.stock.parts.push_back({1, 7, 2, 1});
+  report.stock.parts.push_back({saved, 1});
   EXPECT_THAT(play(100ms, {1, 2, 3}, report), ElementsAre(0));
 }
 

@@ -13,6 +13,7 @@
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
+#include "bootstrap/marks_file.hpp"
 #include "bootstrap/stage.hpp"
 #include "launch/meeting.hpp"
 #include "launch/mpi_variables.hpp"
@@ -154,7 +155,9 @@ class Launcher {
     const uint32_t earlier_starts = first_restart_count() + slot.restarts;
     spec.variables[bootstrap::kRestartCountVariable] = std::to_string(earlier_starts);
     slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
-    const Fd& stages = slot.stages = bootstrap::create_stages_file();
+    const Fd earlier = std::exchange(slot.stages, bootstrap::create_stages_file());
+    const Fd& stages = slot.stages;
+    if (earlier) bootstrap::hand_on_marks(earlier, stages);
     spec.inherited_fds.push_back(stages.get());
     spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
     if (options_.max_restarts > 0) {

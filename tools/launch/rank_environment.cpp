@@ -47,7 +47,7 @@ Variables rank_variables(const RankPlacement& placement, const bootstrap::Welcom
       {"LOCAL_WORLD_SIZE", to_string(placement.local_size)},
       {"NODE_RANK", to_string(placement.node)},
       {"LATECOMER_NODE", to_string(placement.node)},
-      {bootstrap::kVersionVariable, {bootstrap::kVersion}},
+      {bootstrap::kVersionVariable, to_string(bootstrap::kVersionNumber)},
       {bootstrap::kRouteVariable, bootstrap::ip_to_string(welcome.route_ip)},
   };
 }

@@ -171,10 +171,10 @@ bool RejoinServer::in_a_hurry() const {
 }
 
 Stock RejoinServer::stock() const {
-  Stock all{.ranks_without_state = rendezvous_.own_ranks(),
-            .knows_of_a_checkpoint = rendezvous_.has_had_a_checkpoint()};
+  Stock all{.ranks_without_state = rendezvous_.own_ranks()};
   for (const auto& [rank, link] : waiting_) {
     all.add(stocks_.at(rank));
+    all.ranks.push_back(rank);
     --all.ranks_without_state;
   }
   return all;

@@ -1,11 +1,10 @@
 // A save and a restore are the same but for where the parts come from. The ranks tell each other
-// what they have, move each part to its heir and to the keeper of the heir's copies, seal the
-// attempt, and pass a barrier. Only then does any of them drop anything. plan.hpp has the terms.
+// what they have, and move each part to its heir and to the keeper of the heir's copies. After a
+// barrier each makes its mark, and only after another does any of them drop anything.
 
 #include "runtime/checkpoints/calls.hpp"
 
-#include <set>
-
+#include "base/codec.hpp"
 #include "base/small_limits.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "runtime/api_support.hpp"
@@ -37,7 +36,7 @@ std::vector<Rank> keepers_in(const Communicator& comm) {
   return place_copies(group.layout(), switches);
 }
 
-Copy room_for(Label label) {
+Copy room_for(HeldPart label) {
   return {label, std::shared_ptr<std::byte[]>(new std::byte[label.bytes])};
 }
 
@@ -50,20 +49,20 @@ class CheckpointCall : public Stages {
         self_(group_.info.rank),
         store_(comm.process()->generation().checkpoints),
         request_(request) {
-    const std::lock_guard lock(store_->mutex);
+    const std::lock_guard lock(store_->user_mutex);
     require_no_user(*store_);
     store_->user = &request;
   }
 
   ~CheckpointCall() override {
-    const std::lock_guard lock(store_->mutex);
+    const std::lock_guard lock(store_->user_mutex);
     if (store_->user == &request_) store_->user = nullptr;
   }
 
   // It may be a part that has been restored.
   void take_input(ByteView input) override {
     if (purpose_ == Purpose::kSave) {
-      own_ = room_for({self_, group_.members[self_], input.size()});
+      own_ = room_for({.bytes = input.size()});
       std::ranges::copy(input, own_.data.get());
     }
     store_->restored.reset();
@@ -80,36 +79,29 @@ class CheckpointCall : public Stages {
     return is_last;
   }
 
-  // Every rank has sealed the attempt.
   void finish() noexcept override {
-    std::vector<Record>& records = store_->records;
-    if (choice_.attempt) records.erase(records.begin(), records.end() - 1);
-    if (choice_.problem.empty()) store_->last_informed = records.back().generation;
-    if (purpose_ == Purpose::kSave || !choice_.problem.empty()) return;
-    store_->restored = std::move(restored_);
-    if (choice_.attempt) return;
-    // All were refuted, and must stay so when the ranks that showed it are gone.
-    for (Record& record : records) {
-      record.attempt.sealed = 0;
-      record.copies.clear();
-    }
+    if (mark_) store_->confirm(*mark_, std::move(kept_));
+    if (purpose_ == Purpose::kRestore && (choice_.problem.empty() || !choice_.routes.empty()))
+      store_->restored = std::move(restored_);
   }
 
   void check() const override {
     if (!choice_.problem.empty()) throw Refusal(LC_ERR_CHECKPOINT_LOST, choice_.problem);
-    if (!choice_.attempt || choice_.attempt->in_doubt == 0) return;
-    throw Refusal(LC_ERR_CHECKPOINT_LOST,
-                  "so many ranks have been lost that they may have gone on without the rest, and "
-                  "saved a newer checkpoint. If the program never shrinks, or can bear an older "
-                  "one, lc_restored gives that which is left");
   }
 
  private:
   struct Head {
-    Attempt earliest;
-    Attempt latest;
-    uint64_t size;  // The bytes of the rank's part, or the lines of its inventory.
-    uint64_t is_new;
+    uint64_t latest;  // These two are as in Marks.
+    uint64_t fewest_nodes;
+    uint64_t bytes;  // Of the rank's part, or of its Inventory.
+  };
+
+  struct Inventory {
+    bool has_strays = false;
+    Bytes marks;  // Most ranks have the same, which are then read once.
+    std::vector<HeldPart> parts;
+
+    auto fields() { return std::tie(has_strays, marks, parts); }
   };
 
   // Of the part of a route, from or to this rank.
@@ -118,17 +110,20 @@ class CheckpointCall : public Stages {
     Copy copy;
   };
 
+  // A call is a barrier by default.
   bool take_next_step(Request& request) {
     if (heads_.empty()) {
       gather_heads(request);
-    } else if (purpose_ == Purpose::kRestore && census_.empty()) {
+    } else if (purpose_ == Purpose::kRestore && inventories_.empty()) {
       gather_inventories(request);
     } else if (moved_bytes_ == 0 || moved_bytes_ < longest_bytes_) {
-      if (moved_bytes_ == 0) begin_attempt();
+      if (moved_bytes_ == 0) make_plan();
       move_round(request);
+    } else if (mark_ && !std::exchange(is_holding_, true)) {
+      store_->hold(kept_);
     } else {
-      seal();
-      return true;  // With the barrier that a call is by default.
+      if (mark_) store_->learn({.all = {*mark_}});
+      return true;
     }
     return false;
   }
@@ -143,116 +138,73 @@ class CheckpointCall : public Stages {
   }
 
   void gather_heads(Request& request) {
-    const std::vector<Record>& records = store_->records;
-    const Head own{records.empty() ? Attempt{} : records.front().attempt,
-                   records.empty() ? Attempt{} : records.back().attempt,
-                   purpose_ == Purpose::kSave ? own_.label.bytes : inventory().size(), is_new()};
+    const Marks numbers = store_->numbers();
+    Head own{numbers.latest, numbers.fewest_nodes, own_.label.bytes};
+    if (purpose_ == Purpose::kRestore) {
+      Stock stock = store_->stock();
+      inventory_ = {false, to_bytes(std::move(stock.marks)), std::move(stock.parts)};
+      own.bytes = to_bytes(inventory_).size();
+    }
     gather<Head>(request, {&own, 1}, heads_);
   }
 
-  // It has been restarted or replaced, and knows nothing yet of what was saved.
-  bool is_new() const { return bootstrap::has_a_predecessor() && !store_->last_informed; }
-
-  // Whether any of `members`, or of the job if that is empty, could have saved since `generation`
-  // without a rank that `was_there`.
-  bool others_could_have_saved(std::span<const JobRank> members, uint32_t generation,
-                               std::predicate<Head> auto was_there) const {
-    Process& process = *comm_.process();
-    const std::vector<uint32_t>& node_of = process.roster().node_of;
-    std::set<JobRank> unheard(members.begin(), members.end());
-    for (JobRank rank = 0; members.empty() && rank < node_of.size(); ++rank) unheard.insert(rank);
-    for (Rank rank = 0; rank < heads_.size(); ++rank) {
-      if (was_there(heads_[rank])) unheard.erase(group_.members[rank]);
-    }
-    return std::ranges::any_of(process.generation().rejoins, [&](const auto& rejoin) {
-      return rejoin.first > generation &&
-             could_have_saved({unheard.begin(), unheard.end()}, rejoin.second, node_of,
-                              bootstrap::takes_replacements());
-    });
-  }
-
-  bool vouches_for(const Record& record) const {
-    return !others_could_have_saved(record.members, record.generation, [&](const Head& head) {
-      return head.earliest.line == record.attempt.line &&
-             head.earliest.order() <= record.attempt.order();
-    });
-  }
-
-  // A job whose ranks have all been restarted begins anew.
-  bool vouches_for_none() const {
-    if (is_new()) {
-      return std::ranges::all_of(heads_, &Head::is_new) &&
-             (group_.branch != 0 || heads_.size() == comm_.process()->roster().node_of.size());
-    }
-    return !others_could_have_saved(members_if_split(), store_->last_informed.value_or(0),
-                                    [](const Head& head) { return head.is_new == 0; });
-  }
-
-  std::vector<JobRank> members_if_split() const {
-    return group_.branch == 0 ? std::vector<JobRank>() : group_.members;
-  }
-
-  std::vector<Holding> inventory() const {
-    std::vector<Holding> lines;
-    for (const Record& record : store_->records) {
-      Attempt attempt = record.attempt;
-      attempt.may_be_outdated = !heads_.empty() && !vouches_for(record);
-      if (record.copies.empty()) lines.push_back({attempt});
-      for (const Copy& copy : record.copies) lines.push_back({attempt, copy.label});
-      for (const auto& [branch, end] : record.forebears)
-        lines.push_back({attempt, {}, branch, end});
-    }
-    return lines;
-  }
-
+  // The first stage has been committed, so a rank that was paused has read its alarms.
   void gather_inventories(Request& request) {
-    std::vector<Holding> own = inventory();
-    own.resize(std::max<uint64_t>(1, std::ranges::max(heads_, {}, &Head::size).size));
-    const bool doubts_none = !vouches_for_none();
-    for (Holding& line : own) line.doubts_none = doubts_none;
-    gather<Holding>(request, own, census_);
+    Process& process = *comm_.process();
+    inventory_.has_strays = std::ranges::any_of(process.strays().groups(), [&](const auto& ranks) {
+      return could_save_after_a_shrink(ranks, process.roster().node_of,
+                                       bootstrap::takes_replacements());
+    });
+    Bytes own = to_bytes(std::move(inventory_));
+    own.resize(std::ranges::max(heads_, {}, &Head::bytes).bytes);
+    gather<std::byte>(request, own, inventories_);
   }
 
-  // At least one round follows, so no rank seals the attempt before all know its number.
-  void begin_attempt() {
-    const auto number = [](const Head& head) { return head.latest.number; };
-    const Attempt latest = std::ranges::max(heads_, {}, number).latest;
-    const uint64_t name =
-        fingerprint_of(lc_comm_id(reinterpret_cast<const lc_comm*>(&comm_)), latest.number + 1);
-    Attempt attempt{latest.number + 1, name, latest.number > 0 ? latest.line : name};
+  Census take_census() const {
+    Census census;
+    std::set<Bytes> marks;
+    for (Rank rank = 0; rank < heads_.size(); ++rank) {
+      const size_t room = inventories_.size() / heads_.size();
+      auto told =
+          from_bytes<Inventory>(ByteView(inventories_).subspan(rank * room, heads_[rank].bytes));
+      LC_CHECK(told.has_value());
+      census.has_strays |= told->has_strays;
+      census.parts.push_back(std::move(told->parts));
+      marks.insert(std::move(told->marks));
+    }
+    census.marks = merge_marks(marks);
+    return census;
+  }
+
+  // At least one round follows, so no rank makes the mark before all know its number.
+  void make_plan() {
+    const uint64_t number = std::ranges::max(heads_, {}, &Head::latest).latest + 1;
+    store_->note_number(number);
+    store_->note_subgroup(std::ranges::min(heads_, {}, &Head::fewest_nodes).fewest_nodes);
+    std::vector<JobRank> places = group_.members;
     if (purpose_ == Purpose::kSave) {
-      attempt.part_count = heads_.size();
-      attempt.branch = group_.branch;
-      choice_.attempt = attempt;
-      choice_.forebears = forebears_of(attempt);
-      for (Rank rank = 0; rank < heads_.size(); ++rank)
-        choice_.routes.push_back({{rank, group_.members[rank], heads_[rank].size}, rank, {rank}});
+      const CheckpointId id{number, group_.members[0], static_cast<uint32_t>(heads_.size())};
+      for (Rank rank = 0; rank < heads_.size(); ++rank) {
+        choice_.routes.push_back(
+            {{id, rank, group_.members[rank], heads_[rank].bytes}, rank, {rank}});
+      }
+      own_.label = choice_.routes[self_].label;
+      places.insert(places.end(), group_.left_out.begin(), group_.left_out.end());
     } else {
-      choice_ = choose(census_, group_.members);
-      if (choice_.attempt) attempt.line = choice_.attempt->line;
+      choice_ = choose(take_census(), group_.members);
+    }
+    if (choice_.problem.empty() && !choice_.routes.empty()) {
+      mark_ = {number, choice_.routes[0].label.checkpoint, RankSet::of(group_.members),
+               RankSet::of(std::move(places))};
     }
     plan_transfers();
-    store_->records.push_back({attempt, comm_.process()->generation().own, members_if_split()});
-  }
-
-  Forebears forebears_of(const Attempt& save) const {
-    Forebears forebears;
-    for (const Record& record : store_->records) {
-      const Attempt& before = record.attempt;
-      if (before.sealed == 0 || before.line != save.line) continue;
-      if (before.branch != save.branch && !record.is_restore && save.branch != 0) continue;
-      for (const auto& [branch, end] : record.forebears) add_forebear(forebears, branch, end);
-      const uint64_t end = before.inherited_order != 0 ? before.order() + 1 : save.number;
-      if (before.branch != save.branch) add_forebear(forebears, before.branch, end);
-    }
-    return forebears;
   }
 
   void plan_transfers() {
     const std::vector<Rank> keepers = keepers_in(comm_);
     for (const auto& [label, heir, holders] : choice_.routes) {
       const auto holds = [&](Rank rank) { return std::ranges::count(holders, rank) > 0; };
-      const Rank keeper = keepers[heir];
+      const Rank keeper = mark_ ? keepers[heir] : holders.front();
       for (const Rank to : {heir, keeper}) {
         if (holds(to)) continue;
         longest_bytes_ = std::max(longest_bytes_, label.bytes);
@@ -269,18 +221,8 @@ class CheckpointCall : public Stages {
     restored_.part_count = choice_.routes.size();
   }
 
-  Copy held_copy(Label label) const {
-    if (purpose_ == Purpose::kSave) return own_;
-    const Copy* found = nullptr;
-    for (const Record& record : store_->records) {
-      for (const Copy& copy : record.copies) {
-        if (record.attempt.checkpoint == choice_.attempt->checkpoint &&
-            copy.label.part == label.part)
-          found = &copy;
-      }
-    }
-    LC_CHECK(found != nullptr);
-    return *found;
+  Copy held_copy(const HeldPart& label) const {
+    return purpose_ == Purpose::kSave ? own_ : store_->copy_of(label);
   }
 
   template <typename Block>
@@ -301,23 +243,6 @@ class CheckpointCall : public Stages {
     moved_bytes_ += kRoundBytes;
   }
 
-  // A restore that is left unsealed has a name of its own, and so refutes nothing.
-  void seal() {
-    if (!choice_.attempt) return;
-    Record& record = store_->records.back();
-    record.attempt.checkpoint = choice_.attempt->checkpoint;
-    record.attempt.part_count = choice_.attempt->part_count;
-    record.attempt.branch = choice_.attempt->branch;
-    record.attempt.in_doubt = choice_.attempt->in_doubt;
-    if (record.attempt.branch != group_.branch)
-      record.attempt.inherited_order = choice_.attempt->order();
-    if (record.attempt.branch == 0) record.members.clear();
-    record.attempt.sealed = 1;
-    record.copies = std::move(kept_);
-    record.forebears = std::move(choice_.forebears);
-    record.is_restore = purpose_ == Purpose::kRestore;
-  }
-
   const Purpose purpose_;
   const Communicator& comm_;  // This and the group may be gone once the request has ended.
   const Group& group_;
@@ -327,8 +252,11 @@ class CheckpointCall : public Stages {
 
   Copy own_;
   std::vector<Head> heads_;
-  std::vector<Holding> census_;
+  Inventory inventory_;
+  Bytes inventories_;
   Choice choice_;
+  std::optional<Mark> mark_;  // None for a restore that changes nothing.
+  bool is_holding_ = false;
   std::vector<Transfer> sends_;
   std::vector<Transfer> receives_;
   std::vector<Copy> kept_;
@@ -360,14 +288,14 @@ void prepare_restore(Request& request, const Communicator& comm) {
 
 void check_open_restore(const Communicator& comm) {
   Store& store = store_of(comm);
-  const std::lock_guard lock(store.mutex);
+  const std::lock_guard lock(store.user_mutex);
   const Request* const user = store.user;
   if (user != nullptr && !user->pending() && user->comm == &comm) runtime::check(*user);
 }
 
 lc_checkpoint restored_to(const Communicator& comm) {
   Store& store = store_of(comm);
-  const std::lock_guard lock(store.mutex);
+  const std::lock_guard lock(store.user_mutex);
   require_no_user(store);
   require(store.restored.has_value(),
           "no restore has succeeded on this rank since it last started a save or a restore");

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "base/check.hpp"
 #include "bootstrap/lineup.hpp"
@@ -11,45 +11,29 @@ namespace lc::runtime::checkpoints {
 
 namespace {
 
-// The sizes of runs of ranks, in the order of the nodes, that are likely to be lost together.
-std::vector<uint32_t> sizes_of_groups(const protocol::Layout& layout,
-                                      std::span<const Switches> switches) {
-  std::vector<uint32_t> leaves;
-  std::vector<uint32_t> nodes;
-  for (NodeId node = 0; node < layout.node_count(); ++node) {
-    if (node == 0 || switches[node] != switches[node - 1]) leaves.push_back(0);
-    leaves.back() += nodes.emplace_back(layout.ranks_on(node).size());
+// The most ranks on one node, and under one switch.
+std::pair<uint32_t, uint32_t> largest_groups(const protocol::Layout& layout,
+                                             std::span<const Switches> switches) {
+  uint32_t most_on_a_node = 0;
+  uint32_t most_under_a_leaf = 0;
+  for (uint32_t node = 0, under_leaf = 0; node < layout.node_count(); ++node) {
+    if (node > 0 && switches[node] != switches[node - 1]) under_leaf = 0;
+    const uint32_t ranks = layout.ranks_on(node).size();
+    most_on_a_node = std::max(most_on_a_node, ranks);
+    most_under_a_leaf = std::max(most_under_a_leaf, under_leaf += ranks);
   }
-  // A few ranks beside a large leaf would have no room for all its parts.
-  if (4 * std::ranges::max(leaves) <= 3 * layout.rank_count()) return leaves;
-  return nodes.size() > 1 ? nodes : std::vector<uint32_t>(layout.rank_count(), 1);
+  return {most_on_a_node, most_under_a_leaf};
 }
 
-// Of those that nobody refutes.
-std::vector<Attempt> sealed_attempts(std::span<const Holding> census) {
-  std::set<std::pair<uint64_t, uint64_t>> refuted;
-  for (const Holding& holding : census) {
-    const Attempt& attempt = holding.attempt;
-    if (attempt.sealed == 0) refuted.emplace(attempt.number, attempt.checkpoint);
-  }
-  std::vector<Attempt> attempts;
-  for (const Holding& holding : census) {
-    const Attempt& attempt = holding.attempt;
-    if (!refuted.contains({attempt.number, attempt.checkpoint})) attempts.push_back(attempt);
-  }
-  return attempts;
-}
-
-std::vector<Route> find_parts(std::span<const Holding> census, size_t ranks,
-                              const Attempt& chosen) {
-  std::vector<Route> routes(chosen.part_count);
-  for (size_t line = 0; line < census.size(); ++line) {
-    const Label& label = census[line].label;
-    if (census[line].attempt.checkpoint != chosen.checkpoint || label.part == Label::kNoPart)
-      continue;
-    LC_CHECK(label.part < routes.size());
-    routes[label.part].label = label;
-    routes[label.part].holders.push_back(line / (census.size() / ranks));
+std::vector<Route> find_parts(const Census& census, CheckpointId checkpoint) {
+  std::vector<Route> routes(checkpoint.part_count);
+  for (Rank rank = 0; rank < census.parts.size(); ++rank) {
+    for (const HeldPart& label : census.parts[rank]) {
+      if (label.checkpoint != checkpoint) continue;
+      LC_CHECK(label.part < routes.size());
+      routes[label.part].label = label;
+      routes[label.part].holders.push_back(rank);
+    }
   }
   return routes;
 }
@@ -65,7 +49,45 @@ void name_heirs(std::span<Route> routes, std::span<const JobRank> members) {
   }
 }
 
+std::string describe_loss(const std::vector<Route>& routes) {
+  const auto is_lost = [](const Route& route) { return route.holders.empty(); };
+  return fmt::format(
+      "no rank here has a copy of {} of the newest checkpoint's {} parts, first that of rank {}. "
+      "Go back to one on disk",
+      std::ranges::count_if(routes, is_lost), routes.size(),
+      std::ranges::find_if(routes, is_lost) - routes.begin());
+}
+
 }  // namespace
+
+std::vector<Rank> place_copies(const protocol::Layout& layout, std::span<const Switches> switches) {
+  std::vector<Rank> order;
+  for (NodeId node = 0; node < layout.node_count(); ++node)
+    std::ranges::copy(layout.ranks_on(node), std::back_inserter(order));
+  const uint32_t ranks = order.size();
+  auto [on_a_node, under_a_leaf] = largest_groups(layout, switches);
+  if (layout.node_count() == 1) on_a_node = 1;
+
+  // The same shift for all gives each rank one copy. It takes those of every switch to another,
+  // unless that one has most ranks, whose copies would swamp the rest.
+  const uint32_t shift = std::max(on_a_node, std::min(under_a_leaf, ranks - under_a_leaf));
+  std::vector<Rank> keepers(ranks);
+  for (uint32_t i = 0; i < ranks; ++i) keepers[order[i]] = order[(i + shift) % ranks];
+  if (2 * on_a_node <= ranks || ranks == 1) return keepers;
+
+  // The few ranks beside a node that has most share its copies evenly.
+  const auto others = std::ranges::stable_partition(
+      order, [&](Rank rank) { return layout.ranks_on(layout.node_of(rank)).size() == on_a_node; });
+  for (uint32_t i = 0; i < on_a_node; ++i) keepers[order[i]] = others[i % others.size()];
+  for (uint32_t i = 0; i < others.size(); ++i) keepers[others[i]] = order[i];
+  return keepers;
+}
+
+uint32_t count_nodes(std::span<const JobRank> ranks, std::span<const uint32_t> node_of) {
+  std::set<uint32_t> nodes;
+  for (const JobRank rank : ranks) nodes.insert(node_of[rank]);
+  return nodes.size();
+}
 
 bool have_room_for_copies(std::span<const JobRank> ranks, std::span<const uint32_t> node_of) {
   if (std::ranges::min(node_of) == std::ranges::max(node_of))
@@ -74,82 +96,48 @@ bool have_room_for_copies(std::span<const JobRank> ranks, std::span<const uint32
                              [&](JobRank rank) { return node_of[rank] != node_of[ranks[0]]; });
 }
 
-bool could_have_saved(std::vector<JobRank> unheard, std::span<const JobRank> blamed,
-                      std::span<const uint32_t> node_of, bool shrinks_need_majority) {
-  const std::set out(blamed.begin(), blamed.end());
-  std::erase_if(unheard, [&](JobRank rank) { return out.contains(rank); });
-  return !unheard.empty() && have_room_for_copies(unheard, node_of) &&
-         (!shrinks_need_majority ||
-          bootstrap::is_majority(unheard.size(), node_of.size(), unheard.front() == 0));
+bool could_save_after_a_shrink(const RankSet& ranks, std::span<const uint32_t> node_of,
+                               bool needs_majority) {
+  return !ranks.empty() && have_room_for_copies(ranks, node_of) &&
+         (!needs_majority || bootstrap::is_majority(ranks.size(), node_of.size(), ranks[0] == 0));
 }
 
-std::vector<Rank> place_copies(const protocol::Layout& layout, std::span<const Switches> switches) {
-  std::vector<Rank> order;
-  for (NodeId node = 0; node < layout.node_count(); ++node)
-    std::ranges::copy(layout.ranks_on(node), std::back_inserter(order));
-  const uint32_t ranks = order.size();
-  if (ranks == 1) return order;
-
-  const std::vector<uint32_t> sizes = sizes_of_groups(layout, switches);
-  const uint32_t largest = std::ranges::max(sizes);
-  std::vector<Rank> keepers(ranks);
-  uint32_t first = 0;
-  for (const uint32_t size : sizes) {
-    for (uint32_t i = 0; i < size; ++i) {
-      // The same shift for all gives each rank one copy. It is too far if one group has most ranks.
-      const uint32_t shift = 2 * largest <= ranks ? i + largest : size + i % (ranks - size);
-      keepers[order[first + i]] = order[(first + shift) % ranks];
-    }
-    first += size;
+Marks merge_marks(const std::set<Bytes>& encoded) {
+  Marks all;
+  for (const Bytes& bytes : encoded) {
+    const std::optional<Marks> marks = from_bytes<Marks>(bytes);
+    LC_CHECK(marks.has_value());
+    all.add(*marks);
   }
-  return keepers;
+  return all;
 }
 
-void add_forebear(Forebears& forebears, uint64_t branch, uint64_t end) {
-  if (end > 0) forebears[branch] = std::max(forebears[branch], end);
-}
-
-Choice choose(std::span<const Holding> census, std::span<const JobRank> members) {
-  const std::vector<Attempt> attempts = sealed_attempts(census);
-  if (attempts.empty()) {
-    if (!std::ranges::all_of(census, &Holding::doubts_none)) return {};
+Choice choose(Census census, std::span<const JobRank> members) {
+  census.marks.keep_those_for(RankSet::of({members.begin(), members.end()}));
+  const bootstrap::Newest newest = newest_of(census.marks);
+  if (newest.has_a_rival) {
     return {.problem =
-                "no rank here holds a checkpoint, but those that are lost or were restarted may "
-                "have saved one. Go back to one on disk, or to the start"};
-  }
-  Attempt newest = std::ranges::max(
-      attempts, {}, [](const Attempt& each) { return std::pair(each.order(), each.number); });
-  Forebears forebears;
-  for (const Holding& holding : census) {
-    if (holding.attempt.checkpoint == newest.checkpoint)
-      add_forebear(forebears, holding.forebear, holding.end_of_forebear);
-  }
-  const auto is_rival = [&](const Attempt& other) {
-    const bool is_forebear =
-        forebears.contains(other.branch) && other.order() < forebears[other.branch];
-    return other.line != newest.line || (other.branch != newest.branch && !is_forebear) ||
-           (other.order() == newest.order() && other.checkpoint != newest.checkpoint);
-  };
-  if (std::ranges::any_of(attempts, is_rival)) {
-    return {.problem =
-                "the ranks hold checkpoints that were saved apart, so none is the newest. "
+                "the ranks' checkpoints were saved apart, so none is known to be the newest. "
                 "Restore on the communicators that saved them"};
   }
+  std::vector<HeldPart> parts;
+  for (const auto& of_rank : census.parts) std::ranges::copy(of_rank, std::back_inserter(parts));
+  const std::vector<CheckpointId> whole = bootstrap::whole_checkpoints(std::move(parts));
 
-  std::vector<Route> routes = find_parts(census, members.size(), newest);
-  const auto is_lost = [](const Route& route) { return route.holders.empty(); };
-  if (const auto lost = std::ranges::find_if(routes, is_lost); lost != routes.end()) {
-    return {.problem = fmt::format("no rank here has a copy of {} of the newest checkpoint's {} "
-                                   "parts, first that of rank {}. Go back to one on disk",
-                                   std::ranges::count_if(routes, is_lost), routes.size(),
-                                   lost - routes.begin())};
+  Choice choice;
+  if (newest.checkpoint) choice.routes = find_parts(census, *newest.checkpoint);
+  if (newest.checkpoint && !std::ranges::binary_search(whole, *newest.checkpoint)) {
+    choice.problem = describe_loss(choice.routes);
+    choice.routes = find_parts(census, whole.empty() ? CheckpointId() : whole.back());
+  } else if (newest.is_in_doubt || census.has_strays) {
+    choice.problem =
+        "ranks that are lost, or out of touch, may have saved a checkpoint that those here know "
+        "nothing of. Go back to one on disk, or to the start";
   }
-  name_heirs(routes, members);
-  const auto vouches = [&](const Attempt& known) {
-    return known.order() == newest.order() && known.may_be_outdated == 0;
-  };
-  if (std::ranges::none_of(attempts, vouches)) newest.in_doubt = 1;
-  return {newest, std::move(routes), {}, std::move(forebears)};
+  if (!choice.problem.empty() && !choice.routes.empty())
+    choice.problem += ". If the program can bear an older one, lc_restored gives what is left";
+  name_heirs(choice.routes, members);
+  return choice;
 }
 
 }  // namespace lc::runtime::checkpoints

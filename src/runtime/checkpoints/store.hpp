@@ -3,6 +3,8 @@
 #include <memory>
 #include <mutex>
 
+#include "bootstrap/exchange.hpp"
+#include "bootstrap/marks_file.hpp"
 #include "latecomer/latecomer.h"
 #include "runtime/checkpoints/plan.hpp"
 
@@ -13,17 +15,8 @@ struct Request;
 namespace lc::runtime::checkpoints {
 
 struct Copy {
-  Label label;
+  HeldPart label;
   std::shared_ptr<std::byte[]> data;
-};
-
-struct Record {
-  Attempt attempt;
-  uint32_t generation = 0;       // Of the world in which it was made.
-  std::vector<JobRank> members;  // Of its communicator if that was split off.
-  std::vector<Copy> copies;      // None unless it is sealed.
-  Forebears forebears;           // Likewise.
-  bool is_restore = false;
 };
 
 // What a restore has given to this rank.
@@ -33,13 +26,46 @@ struct Restored {
   std::vector<Copy> copies;  // They keep those valid.
 };
 
-// A process's checkpoints, in its private memory. It outlasts shrinks and rejoins.
-struct Store {
-  std::mutex mutex;  // For `user`, which alone may touch the rest while it is pending.
-  const Request* user = nullptr;
-  std::vector<Record> records;  // By number, from the latest attempt that has succeeded here.
+// A process's checkpoints, in its private memory, and its place's marks (bootstrap/marks.hpp). It
+// outlasts shrinks and rejoins.
+class Store {
+ public:
+  // Takes over the marks of the rank's earlier processes, and leaves its own to later ones.
+  void outlast_restarts(bootstrap::Stage stage);
+
+  Stock stock() const;
+  // Without the marks themselves.
+  Marks numbers() const;
+  Copy copy_of(const HeldPart& label) const;
+
+  void learn(const Marks& marks);
+  void note_subgroup(uint32_t nodes);
+  void note_number(uint64_t number);
+  void hold(std::span<const Copy> copies);
+  // All its members have made `mark`, so only `copies` are needed.
+  void confirm(const Mark& mark, std::vector<Copy> copies) noexcept;
+
+  // The three steps of a try to form a world: in its first round, before its first barrier, and
+  // after that.
+  struct Pool {
+    Marks marks;
+    bootstrap::RankSet blank;  // The places whose marks have gone with their machines.
+  };
+  Pool pool(bootstrap::Exchange& exchange) const;
+  void take_share(Pool pool, const bootstrap::Roster& roster);
+  void begin_epoch();
+
+  std::mutex user_mutex;
+  const Request* user = nullptr;  // It alone may touch `restored` while it is pending.
   std::optional<Restored> restored;
-  std::optional<uint32_t> last_informed;  // The generation of its last save or restore.
+
+ private:
+  mutable std::mutex mutex_;
+  Marks marks_;
+  std::vector<Copy> copies_;
+  std::optional<bootstrap::MarksFile> file_;
+  bool has_had_a_share_ = false;  // In this process or an earlier one.
+  uint64_t end_of_epoch_ = 0;     // As of the latest share.
 };
 
 }  // namespace lc::runtime::checkpoints

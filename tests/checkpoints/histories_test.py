@@ -1,0 +1,236 @@
+"""Which checkpoint a restore gives after a history of splits, shrinks, restarts and replacements.
+
+LC_TEST_SEEDS=FIRST:LAST plays other random histories than CI's.
+"""
+
+from __future__ import annotations
+
+import os
+import random
+import time
+import unittest
+from collections import defaultdict
+
+from puppets import LOST, Puppets
+
+ALL, EVEN, ODD = [0, 1, 2, 3], [0, 2], [1, 3]
+AWAY_S = 3  # Longer than the shortest vacancy.
+
+
+class Histories(Puppets):
+    """Each rank keeps the copy of the one before it, so EVEN and ODD each have all parts of ALL."""
+
+    def test_a_longer_run_of_older_saves_does_not_outnumber_a_newer(self) -> None:
+        self.start(4, machines=False)
+        self.leave_out(ALL, *ODD)
+        for step in range(1, 10):
+            self.do(EVEN, f"save world {step}")
+        self.rejoin()
+        self.leave_out(ALL, *EVEN)
+        self.assertEqual(self.restore(ODD), (LOST, 0))
+        self.do(ODD, "save world 10")
+        self.rejoin()
+        self.assertEqual(self.restore(ALL), ("LC_OK", 10))
+
+    def test_a_split_that_was_left_out_gets_no_older_one_before_or_after_the_rejoin(self) -> None:
+        self.start(4, machines=False)
+        self.split(ALL, EVEN, ODD)
+        self.do(ALL, "save world 1")
+        self.do(self.leave_out(ALL, *ODD), "save world 2")
+        self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
+        self.rejoin()
+        self.split(ALL, EVEN, ODD)
+        self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
+        self.assertEqual(self.restore(ALL), ("LC_OK", 2))
+
+    def test_a_split_whose_ranks_all_survive_restores_before_and_after_the_shrink(self) -> None:
+        self.start(6, machines=False)
+        self.split(self.everyone, [0, 1])
+        self.do([0, 1], "save part 1")
+        self.do([5], "abort world", "LC_ERR_FAILED")
+        self.do(range(5), "fail world", "LC_ERR_FAILED")
+        self.assertEqual(self.restore([0, 1], "part"), ("LC_OK", 1))
+        self.do(range(5), "shrink")
+        self.leave_out(list(range(5)), 4, 3)
+        self.assertEqual(self.restore([0, 1], "part"), ("LC_OK", 1))
+
+    def test_restarted_ranks_know_whether_their_places_have_saved(self) -> None:
+        self.start(4, machines=False)
+        self.rejoin(killed=ALL)
+        self.assertEqual(self.restore(ALL), ("LC_OK", 0))
+        self.do(ALL, "save world 1")
+        self.rejoin(killed=EVEN)
+        self.split(ALL, EVEN, ODD)
+        self.assertEqual(self.restore(EVEN, "part"), (LOST, 0))
+        self.assertEqual(self.restore(ALL), ("LC_OK", 1))
+        self.rejoin(killed=ALL)
+        self.assertEqual([self.restore(ALL), self.restore(ALL)], [(LOST, 0)] * 2)
+
+    def test_restores_in_doubt_change_nothing(self) -> None:
+        self.start(4, machines=False)
+        self.do(ALL, "save world 1")
+        self.do(self.leave_out(ALL, *ODD), "save world 2")
+        self.rejoin(killed=[0])
+        rest = self.leave_out(ALL, 2)
+        self.assertEqual([self.restore(rest) for _ in range(3)], [(LOST, 1)] * 3)
+        self.rejoin(killed=[3])
+        self.assertEqual(self.restore(ALL), ("LC_OK", 2))
+
+    def test_ranks_that_were_shrunk_away_and_restarted_raise_no_doubt(self) -> None:
+        self.start(6, machines=False)
+        self.do(self.leave_out(self.everyone, 5, 4), "save world 1")
+        self.rejoin(killed=[3, 4, 5])
+        self.assertEqual(self.restore(self.everyone), ("LC_OK", 1))
+
+    def test_a_save_on_a_new_split_follows_that_of_a_worker_who_was_left_out(self) -> None:
+        self.start(5, machines=False)
+        self.split(self.everyone, [1, 2, 3, 4])
+        self.do([1, 2, 3, 4], "save part 1")
+        self.split(self.leave_out(self.everyone, 3, 4), [1, 2])
+        self.do([1, 2], "save part 2")
+        self.rejoin()
+        self.assertEqual(self.restore(self.everyone), ("LC_OK", 2))
+
+
+class HistoriesOfMachines(Puppets):
+    def test_replacements_of_a_whole_split_raise_a_doubt_until_the_next_save(self) -> None:
+        self.start(4, machines=True)
+        self.do(ALL, "save world 1")
+        self.rejoin(replaced=ODD)
+        self.assertEqual(self.restore(ALL), ("LC_OK", 1))
+        self.split(ALL, EVEN, ODD)
+        self.do(ODD, "save part 2")
+        self.rejoin(replaced=ODD)
+        self.assertEqual(self.restore(ALL), (LOST, 1))
+        self.do(ALL, "save world 3")
+        self.assertEqual(self.restore(ALL), ("LC_OK", 3))
+
+    def lose_touch_with(self, rank: int) -> object:
+        """A spare waits for its place, and the others rejoin."""
+        cut = self.lab.cut([rank], [other for other in range(len(self.lab.nodes)) if other != rank])
+        self.launch(len(self.everyone), rank, "--replacement")
+        self.begin_rejoin([other for other in self.everyone if other != rank], "fail")
+        return cut
+
+    def test_a_silent_machine_keeps_its_place_while_it_has_a_splits_last_copy(self) -> None:
+        self.start(4, machines=True)
+        self.split(ALL, [0, 1], [2, 3])
+        self.do(ALL, "save part 1")
+        self.rejoin(killed=[2])
+        cut = self.lose_touch_with(3)
+        time.sleep(AWAY_S)
+        self.lab.heal(cut)
+        self.begin_rejoin([3], "fail")
+        self.hear(ALL)
+        self.split(ALL, [0, 1], [2, 3])
+        self.assertEqual(self.restore([2, 3], "part"), ("LC_OK", 1))
+
+    def test_neither_a_stale_copy_nor_an_open_save_holds_up_a_spare(self) -> None:
+        self.start(4, machines=True)
+        self.do(ALL, "save world 1")
+        self.split(ALL, [1, 2, 3])
+        self.do([1, 2, 3], "isave part 2")
+        self.do([1, 2, 3], "barrier part")
+        self.lose_touch_with(2)
+        self.hear([0, 1, 3])  # If the place were held, that would take most of an hour.
+        self.greet([2])
+        self.assertEqual(self.restore(ALL), ("LC_OK", 2))
+
+
+class RandomHistories(Puppets):
+    """The test keeps its own books of what each place is owed, and of where the copies should be."""
+
+    MACHINES = False
+    SEEDS = range(4)
+    MOVES = 60
+
+    def test_no_restore_gives_less_than_is_owed_or_fails_without_need(self) -> None:
+        bounds = os.environ.get("LC_TEST_SEEDS")
+        for seed in range(*map(int, bounds.split(":"))) if bounds else self.SEEDS:
+            with self.subTest(seed=seed):
+                self.setUp()
+                self.play(seed)
+            self.doCleanups()
+
+    def play(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.start(self.random.choice([4, 4, 5, 6]), self.MACHINES)
+        self.saves_on_splits = seed % 2 == 1
+        self.is_all_known = not self.saves_on_splits
+        self.owed = dict.fromkeys(self.everyone, 0)
+        self.copies = defaultdict(set)  # By rank, each a step and a part.
+        self.part_counts = {0: 0}  # By step.
+        self.restores = self.errors_of_caution = 0
+        self.make_world()
+        for _ in range(self.MOVES):
+            self.random.choices([self.save_some, self.judge_a_restore, self.shrink, self.lose_some], [3, 6, 3, 2])[0]()
+        print(f"seed {seed}: {self.errors_of_caution} errors of caution in {self.restores} restores")
+
+    def make_world(self) -> None:
+        self.world = self.everyone
+        size = len(self.everyone)
+        self.parts = self.random.choice([[self.world[::2], self.world[1::2]], [self.world[1:]],
+                                         [self.world[:size // 2], self.world[size // 2:]]])
+        self.split(self.world, *self.parts)
+
+    def draw_communicator(self, may_be_a_split: bool) -> tuple[list[int], str]:
+        if may_be_a_split and self.random.random() < 0.5:
+            return self.random.choice(self.parts), "part"
+        return self.world, "world"
+
+    def place_copies(self, ranks: list[int], step: int, parts_of: dict[int, list[int]]) -> None:
+        for rank, before in zip(ranks, [ranks[-1], *ranks], strict=False):
+            self.copies[rank] = {(step, part) for part in parts_of[rank] + parts_of[before]}
+
+    def save_some(self) -> None:
+        ranks, where = self.draw_communicator(self.saves_on_splits)
+        for _ in range(self.random.choice([1, 1, 8])):
+            step = len(self.part_counts)
+            self.do(ranks, f"save {where} {step}")
+            self.part_counts[step] = len(ranks)
+        self.owed |= dict.fromkeys(self.everyone if where == "world" else ranks, step)
+        self.place_copies(ranks, step, {rank: [part] for part, rank in enumerate(ranks)})
+
+    def judge_a_restore(self) -> None:
+        ranks, where = self.draw_communicator(may_be_a_split=True)
+        owed = max(self.owed[rank] for rank in ranks)
+        is_whole = all(any((owed, part) in self.copies[rank] for rank in ranks)
+                       for part in range(self.part_counts[owed]))
+        status, step = self.restore(ranks, where)
+        self.restores += 1
+        if status == LOST:
+            self.errors_of_caution += is_whole
+            self.expect(not (is_whole and self.is_all_known and where == "world"), f"step {owed} is whole")
+            return
+        self.expect(step >= owed, f"step {step} was restored, but step {owed} is confirmed")
+        self.owed |= dict.fromkeys(ranks, step)
+        if step > 0:
+            self.place_copies(ranks, step, {rank: [part[0] for part in self.answers[rank].parts] for rank in ranks})
+
+    def shrink(self) -> None:
+        rank = self.random.choice(self.world)
+        rest = [other for other in self.world if other != rank]
+        has_majority = 2 * len(rest) + (0 in rest) > len(self.everyone)
+        if len(rest) >= 2 and (has_majority or not self.MACHINES):
+            self.world = self.leave_out(self.world, rank)
+
+    def lose_some(self) -> None:
+        killed = self.random.sample(self.everyone, self.random.choice([0, 1, 1, 1, 2, 2, 3, len(self.everyone)]))
+        replaced = []
+        if self.MACHINES and 0 not in killed and 2 * len(killed) <= len(self.everyone) and self.random.random() < 0.6:
+            killed, replaced = [], killed
+        self.is_all_known &= len(replaced) < 2
+        self.rejoin(killed, replaced)
+        for rank in killed + replaced:
+            self.copies[rank] = set()
+        self.make_world()
+
+
+class RandomHistoriesOfMachines(RandomHistories):
+    MACHINES = True
+    SEEDS = range(4, 6)
+    MOVES = 50
+
+
+if __name__ == "__main__":
+    unittest.main()
