@@ -8,7 +8,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(torch.Failures torch.Exits PROPERTIES PROCESSORS 2)  # Mostly two ranks.
   lc_program_tests(torch store_test.py Store Restarts)
   lc_program_tests(torch open_callbacks_test.py MendedCallbacks OpenCallbacks)
-  lc_program_tests(torch graphs_test.py Graphs Surroundings Memory Parallelism)
+  lc_program_tests(torch graphs_test.py Graphs Surroundings Memory Signals Parallelism)
   lc_program_tests(torch losses_test.py FrozenStore Survivors Messages TimedMessages Exceptions SecondLosses
                    OpenLosses)
   set_property(TEST torch.TimedMessages torch.SecondLosses APPEND PROPERTY LABELS serial lane)

@@ -28,6 +28,13 @@ class Memory(ProgramTest):
         self.assertEqual(finished.stderr.count("OK"), 2)
 
 
+class Signals(ProgramTest):
+    def test_on_every_rank(self):
+        finished = run_job(2, 1, *PYTHON, Path(__file__).with_name("signals_on_every_rank.py"))
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 2)
+
+
 class Parallelism(ProgramTest):
     def test_on_every_rank(self):
         finished = run_job(4, 2, *PYTHON, Path(__file__).with_name("parallelism_on_every_rank.py"), self.scratch)

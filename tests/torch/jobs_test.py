@@ -67,6 +67,20 @@ class Collectives(ProgramTest):
             self.output_of(finished)
             self.assertEqual(finished.stderr.count("OK"), ranks)
 
+    def test_an_older_message_does_not_overwrite_one_that_a_send_has_delivered(self):
+        output = self.output_of(run_job(3, 1, *program("""
+            latest = torch.zeros(1)
+            receives = [dist.irecv(latest, source) for source in (2, 1) if rank == 0]
+            for sender in 2, 1:
+                rank == sender and dist.send(torch.tensor([10.0 / rank]), 0)
+                dist.barrier(), time.sleep(0.1)
+            if rank < 2:
+                dist.recv(torch.ones(1), 0) if rank else dist.send(torch.ones(1), 1)
+            for work in receives:
+                work.wait()
+            rank or print("holds", latest.item())""")))
+        self.assertIn("holds 10.0", output)
+
     def test_the_library_is_given_the_tensors_own_address(self):
         self.output_of(run_job(2, 1, *PYTHON, "-c", textwrap.dedent(f"""
             import ctypes

@@ -2,7 +2,9 @@
 
 import itertools
 import threading
+import time
 import unittest
+from unittest import mock
 
 import latecomer
 import torch
@@ -63,10 +65,23 @@ class Inputs(Test):
             results = behind(nothing, steps) if is_held else in_turn(steps)
             self.assertEqual([set(each.tolist()) for each in results], [{step} for step in range(40)])
 
-    def test_or_once_an_open_collective_has_written_it_unless_pytorch_copies_it(self):
-        for call in self.FUNCTIONAL[:-1]:
-            for _ in range(20):
-                dist.all_reduce(own := torch.ones(100_000), async_op=True)
+    def test_also_if_it_is_called_from_cpp(self):
+        scripted = torch.jit.CompilationUnit(f"""
+def gather(own):
+    return torch.ops._c10d_functional.all_gather_into_tensor(own, 2, "{dist.group.WORLD.group_name}")
+""")
+        own = torch.empty(2)
+        results = behind(nothing, lambda: [scripted.gather(own.fill_(step)) for step in range(40)])
+        self.assertEqual([set(functional.wait_tensor(each).tolist()) for each in results], [{step} for step in range(40)])
+
+    def test_or_once_an_open_collective_of_any_group_has_written_it(self):
+        calls = (*self.FUNCTIONAL, lambda own: functional.broadcast(own, 0, dist.group.WORLD),
+                 lambda own: functional.all_gather_single(own.t(), 0, dist.group.WORLD),
+                 lambda own: functional.reduce_scatter_single(own, "max", 1, dist.group.WORLD))
+        for call, group in itertools.product(calls, (None, dist.new_group())):
+            for _ in range(5):
+                time.sleep(0.002 * RANK)
+                dist.all_reduce(own := torch.ones(2, 50_000), group=group, async_op=True)
                 self.assertTrue((call(own) == 2).all())
 
 
@@ -104,6 +119,25 @@ class Views(Test):
             return dist.group.WORLD.broadcast([view, other := torch.zeros(2, 2)]), other
 
         self.check(broadcast, [[1, 3], [2, 4]])
+
+    def test_a_sparse_sum_has_replaced_its_tensors_parts_when_its_call_returns(self):
+        for _ in range(20):
+            own = torch.tensor([[0, 1.0 + RANK], [0, 0]]).to_sparse()
+            work = dist.all_reduce(own, async_op=True)
+            was_completed = work.is_completed()
+            own.t_(), work.wait()
+            self.assertEqual((was_completed, own.to_dense().tolist()), (True, [[0, 0], [3, 0]]))
+
+    def test_and_looks_at_them_only_after_earlier_callbacks(self):
+        def view(tensor, plain=torch.view_as_real):
+            seen.append(tensor._nnz())
+            return plain(tensor)
+
+        own, seen = torch.tensor([1j, 0]).to_sparse(), []
+        behind(lambda: (time.sleep(0.1), own.add_(torch.tensor([0, 1j]).to_sparse())), nothing)
+        with mock.patch("torch.view_as_real", view):
+            dist.all_reduce(own)
+        self.assertEqual((seen, own.to_dense().tolist()), ([2 - RANK], [2j, 1j]))
 
 
 class Replacements(Test):

@@ -9,7 +9,7 @@ from __future__ import annotations
 import inspect
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial, update_wrapper
+from functools import partial, update_wrapper, wraps
 from types import FunctionType
 from typing import Any
 
@@ -21,7 +21,13 @@ from torch._C._dynamo import eval_frame
 from torch._subclasses import FakeTensor
 from torch.distributed import distributed_c10d as c10d
 
-from ._backend import calls_of_thread, guard, set_functional
+from ._backend import (
+    await_all_turns,
+    await_writers_of,
+    calls_of_thread,
+    guard,
+    read_inputs_at_the_line,
+)
 from ._places import (
     COMPILER,
     is_called_from,
@@ -37,6 +43,7 @@ from ._tracers import require_traced_inputs
 Finder = Callable[[tuple[Any, ...], dict[str, Any]], Any]
 
 _KINDS = ("allreduce", "allgather", "alltoall", "barrier", "broadcast", "gather", "permute", "reduce", "scatter")
+_PLAIN_TENSORS = (torch.Tensor, torch.nn.Parameter)
 # The functions that make more than one collective, and so may fail between two.
 _STEPS = {"all_gather_object": 2, "gather_object": 2, "broadcast_object_list": 2, "scatter_object_list": 3}
 
@@ -61,6 +68,31 @@ def _guarded(usual: Any, find_group: Finder, is_method: bool = False) -> Any:
 
     _never_compile_alone(on_failure, callees=eval_frame._FrameAction.SKIP)
     return guard(usual, on_failure, is_method)
+
+
+def _guarded_reader(usual: Any, find_group: Finder) -> Any:
+    """For a function that reads its tensors before the back end has them, so what is to write them must end first."""
+    first, is_functional = next(iter(inspect.signature(usual).parameters)), usual.__module__ == functional.__name__
+
+    @wraps(usual)
+    def call(*arguments: Any, **keywords: Any) -> Any:
+        given: Any = arguments[0] if arguments else keywords.get(first)
+        for each in given if type(given) is list else (given,):
+            if type(each) not in _PLAIN_TENSORS:
+                continue
+            if is_functional:
+                await_writers_of(each)
+            elif each.is_sparse and (backend := _backend_of(find_group, arguments, keywords)) is not None:
+                await_all_turns(backend)  # A callback may give it new indices and values.
+        return usual(*arguments, **keywords)
+
+    _never_compile_alone(call)
+    return _guarded(call, find_group)
+
+
+def _backend_of(find_group: Finder, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    with suppress(Exception):  # A graph may name a group that this process does not have.
+        return our_backend_of(find_group(arguments, keywords))
 
 
 def _guarded_context(usual: Any, find_group: Finder) -> Any:
@@ -123,36 +155,24 @@ class _OperatorCall:
         except RuntimeError as error:
             # This ends the compiled function's call. After a subclass, it runs without a graph.
             if type(error) is RuntimeError and calls_of_thread() == before and is_called_from(COMPILER):
-                take_a_place(self._backend_of(arguments, keywords), even_if_traced=True)
+                take_a_place(_backend_of(self._find_group, arguments, keywords), even_if_traced=True)
             raise
-        if calls_of_thread() == before and (backend := self._backend_of(arguments, keywords)) is not None:
+        if calls_of_thread() == before and (backend := _backend_of(self._find_group, arguments, keywords)) is not None:
             require_traced_inputs()
             first = result[0] if isinstance(result, list) and result else result
             is_skipped = type(first) in (torch.Tensor, FakeTensor) and first.is_meta
             (take_a_place if is_skipped else take_a_place_if_rejected)(backend)
         return result
 
-    def _backend_of(self, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
-        with suppress(Exception):  # A graph may name a group that this process does not have.
-            return our_backend_of(self._find_group(arguments, keywords))
-
-
-class _FunctionalCall(_OperatorCall):
-    def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
-        try:
-            set_functional(True)
-            return super().__call__(*arguments, **keywords)
-        finally:
-            set_functional(False)
-
 
 def _guard_operator(operator: Any, index: int) -> None:
     def find_group(arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         return arguments[index] if index < len(arguments) else keywords[operator._schema.arguments[index].name]
 
-    kind = _FunctionalCall if "functional" in operator.namespace else _OperatorCall
+    if "functional" in operator.namespace:
+        read_inputs_at_the_line(operator.namespace, operator._opname)
     for each in operator, operator.overloadpacket:
-        each._op = kind(each._op, find_group)
+        each._op = _OperatorCall(each._op, find_group)
     torch.jit._builtins._register_builtin(operator.overloadpacket._op, operator.name())
 
 
@@ -163,15 +183,16 @@ def _collectives_of(owner: Any) -> dict[str, Any]:
 def guard_collectives() -> None:
     functions = {inspect.unwrap(each) for module in (c10d, functional, differentiable)
                  for each in _collectives_of(module).values() if type(each) is FunctionType}
+    readers = set(map(inspect.unwrap, (c10d.all_reduce, c10d.all_reduce_coalesced, functional.reduce_scatter_single,
+                                       functional.reduce_scatter_single_coalesced)))
     for function in functions:
         if "group" in inspect.signature(function).parameters:
-            _guard_function(function)
+            _guard_function(function, _guarded_reader if function in readers else _guarded)
     _guard_function(inspect.unwrap(c10d._coalescing_manager), _guarded_context)
     for owner in dist.ProcessGroup, torch._C._distributed_c10d.Backend:
         for name, method in _collectives_of(owner).items():
             setattr(owner, name, _guarded(method.__func__, lambda arguments, _: arguments[0], is_method=True))
-    for kind in _OperatorCall, _FunctionalCall:
-        _never_compile_alone(kind.__call__, callees=eval_frame._FrameAction.SKIP)
+    _never_compile_alone(_OperatorCall.__call__, callees=eval_frame._FrameAction.SKIP)
     for operator, index in operators_with_a_group():
         if is_ordered(operator):
             _guard_operator(operator, index)

@@ -27,6 +27,7 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
   const Milliseconds timeout =
       options.timeout == c10d::kUnsetTimeout ? gate->timeout() : options.timeout;
   Work::Description description{type, title, 0, library_has_deadline_ ? kNoTimeout : timeout};
+  const Signals signals = is_guarded ? Signals::kHandled : Signals::kLeftPending;
   auto collective = std::make_unique<Collective>(rank_, size_);
   Tensors outputs;
   try {
@@ -39,14 +40,15 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
     throw;
   } catch (...) {
     description.number = ++calls_;
-    c10::make_intrusive<Work>(gate, description, nullptr, Tensors())->take_turn(false);
+    c10::make_intrusive<Work>(gate, description, nullptr, Tensors())->take_turn(false, signals);
     throw;
   }
   description.number = ++calls_;
   ++accepted_calls_of_thread;
+  const bool blocks = !options.asyncOp || collective->must_end_in_its_call();
   auto work =
       c10::make_intrusive<Work>(gate, description, std::move(collective), std::move(outputs));
-  work->take_turn(!options.asyncOp);
+  work->take_turn(blocks, signals);
   return work;
 }
 

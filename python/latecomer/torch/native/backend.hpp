@@ -12,8 +12,6 @@ using StorePointer = c10::intrusive_ptr<c10d::Store>;
 
 // Set by the wrapper in which callbacks run. Only then is Python asked where a call comes from.
 inline thread_local bool is_in_callback = false;
-// Set round a functional collective, which takes its input's value at its line.
-inline thread_local bool is_functional = false;
 // Set by the guards round PyTorch's collectives (guard.hpp).
 inline thread_local bool is_guarded = false;
 // The collectives that have reached any back end of ours from this thread.
@@ -36,6 +34,7 @@ class Backend final : public c10d::Backend {
   void enableCollectivesTiming() override {}  // As on Gloo: it is about a GPU's events.
   void abort() override;
   void shutdown() override;  // Waits for no other rank.
+  void await_all_turns() { members()->gate->await_all_turns(Signals::kHandled); }
 
   bool supportsSplitting() const override { return true; }
   BackendPointer split(const StorePointer& store, const std::vector<int>& ranks,

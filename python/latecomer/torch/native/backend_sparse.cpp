@@ -1,5 +1,6 @@
 // An exact sum of sparse tensors. The ranks first learn which entries any of them has, and wait for
-// that. Then those are a dense sum.
+// that. Then those are a dense sum. The call waits for that too: its end replaces the tensor's
+// indices and values, and whoever looked at the tensor just then would find one of each.
 
 #include <ATen/native/SparseTensorUtils.h>
 #include <torch/library.h>
@@ -35,14 +36,11 @@ void write_sparse(const Tensor& target, const Tensor& indices, const Tensor& val
 struct Viewed final : c10::BackendMeta {
   explicit Viewed(Tensor tensor) : base(std::move(tensor)) {}
   const Tensor base;
-  bool stands_in = is_guarded;  // PyTorch has made it, to pass on a complex argument.
 };
 
 template <typename Operator>
 Tensor view_that_knows_its_base(c10::DispatchKeySet keys, const Tensor& base) {
-  constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER,
-                                       c10::DispatchKey::BackendSelect);
-  Tensor view = Operator::redispatch(keys & kLater, base);
+  Tensor view = Operator::redispatch(keys & kAfterBackendSelect, base);
   if (!view.is_cpu()) return view;
   if (view.is_sparse()) {
     view.unsafeGetTensorImpl()->set_backend_meta(c10::make_intrusive<Viewed>(base));
@@ -58,13 +56,6 @@ Viewed* record_of(const Tensor& view) {
   return dynamic_cast<Viewed*>(view.unsafeGetTensorImpl()->get_backend_meta());
 }
 
-// An earlier callback or sum may give a complex argument new values, after its view was made.
-Tensor argument_behind(const Tensor& tensor) {
-  Viewed* viewed = record_of(tensor);
-  const bool stands_in = viewed && std::exchange(viewed->stands_in, false);
-  return stands_in && viewed->base.is_complex() ? viewed->base : tensor;
-}
-
 Tensor like(const Tensor& model, const Tensor& values) {
   if (model.is_complex() == values.is_complex()) return values;
   return model.is_complex() ? at::view_as_complex(values) : at::view_as_real(values);
@@ -78,11 +69,9 @@ Tensor base_of(const Tensor& view) {
   return shares ? viewed->base : Tensor();
 }
 
-void write_with_bases(const Tensor& target, const Tensor& argument, const Tensor& indices,
-                      const Tensor& values) {
-  Tensors chain{target, argument};
-  if (argument.is_same(target)) chain.pop_back();
-  for (Tensor base = base_of(argument); base.defined(); base = base_of(base)) {
+void write_with_bases(const Tensor& target, const Tensor& indices, const Tensor& values) {
+  Tensors chain{target};
+  for (Tensor base = base_of(target); base.defined(); base = base_of(base)) {
     // An assignment to `x.data` can close a circle.
     if (std::ranges::any_of(chain, [&](const Tensor& each) { return each.is_same(base); })) break;
     chain.push_back(base);
@@ -99,7 +88,6 @@ void write_with_bases(const Tensor& target, const Tensor& argument, const Tensor
 
 }  // namespace
 
-// Every call passes this key, and neither operator has a kernel for it.
 TORCH_LIBRARY_IMPL(aten, BackendSelect, library) {
   library.impl("view_as_real", TORCH_FN(view_that_knows_its_base<at::_ops::view_as_real>));
   library.impl("view_as_complex", TORCH_FN(view_that_knows_its_base<at::_ops::view_as_complex>));
@@ -125,11 +113,11 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
     return everyones;
   };
   run(&Collective::barrier, options.timeout);  // An earlier callback may still write the tensor.
-  Tensors arguments, values, index_lists;
+  Tensors values, index_lists;
   for (const Tensor& each : several) {
     const DefaultFloatModes modes;
-    const Tensor own = arguments.emplace_back(argument_behind(each)).detach().coalesce();
-    values.push_back(like(each, own._values()));
+    const Tensor own = each.detach().coalesce();
+    values.push_back(own._values());
     index_lists.push_back(checked(own._indices()));
   }
   const Tensor indices = at::cat(index_lists, 1);
@@ -157,9 +145,9 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
     places = places.slice(0, each.size(0));
   }
   call.allreduce(totals, options.reduceOp);
-  call.afterwards([several, arguments, entries, total = totals[0]] {
-    for (size_t index = 0; index < several.size(); ++index)
-      write_with_bases(several[index], arguments[index], entries, total);
+  call.end_in_its_call();
+  call.afterwards([several, entries, total = totals[0]] {
+    for (const Tensor& each : several) write_with_bases(each, entries, total);
   });
 }
 

@@ -24,6 +24,8 @@ class Collective {
   const Tensors& writes(const Tensors& outputs);
   // Likewise. The program may then write the inputs after `read_inputs`.
   void copy_inputs() { copies_inputs_ = true; }
+  // For one that gives tensors new parts, which the program's very next line may look at.
+  void end_in_its_call() { must_end_in_its_call_ = true; }
   // For an argument of which only views are passed on.
   const Tensor& reads_parts_of(const Tensor& input);
   const Tensor& writes_parts_of(const Tensor& output);
@@ -50,6 +52,7 @@ class Collective {
   void afterwards(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
   const Footprint& footprint() const { return footprint_; }
+  bool must_end_in_its_call() const { return must_end_in_its_call_; }
   bool owes_copy_of_inputs() const { return copies_inputs_ && !has_read_inputs_; }
 
   void look_at_tensors(bool after_a_callback);  // See borrowed.hpp.
@@ -99,6 +102,7 @@ class Collective {
   Footprint footprint_;
   bool copies_inputs_ = false;
   bool has_read_inputs_ = false;
+  bool must_end_in_its_call_ = false;
   std::vector<std::pair<Tensor, Tensor>> copies_;  // Each a source and its target.
   std::string label_;
   std::vector<Call> calls_;

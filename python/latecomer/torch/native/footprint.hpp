@@ -60,9 +60,10 @@ class Extents {
 };
 
 struct Footprint {
-  bool copies_output_of(const Footprint& open) const {
-    return read_before.meet(open.outputs) || read_before.meet(open.written_after);
+  bool writes(const Extents& memory) const {
+    return memory.meet(outputs) || memory.meet(written_after);
   }
+  bool copies_output_of(const Footprint& open) const { return open.writes(read_before); }
   bool must_follow(const Footprint& open) const {
     return copies_output_of(open) || inputs.meet(open.written_after) ||
            outputs.meet(open.written_after) || outputs.meet(open.read_after);

@@ -2,6 +2,8 @@
 
 #include <c10/util/StringUtil.h>
 
+#include <ranges>
+
 namespace lc::pytorch {
 
 namespace {
@@ -25,11 +27,6 @@ constexpr const char* kPassed =
 thread_local Gate* served = nullptr;  // By this thread.
 
 bool has_copies(const Footprint* footprint) { return footprint && footprint->has_copies(); }
-
-void run_signal_handlers() {
-  const py::gil_scoped_acquire gil;
-  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-}
 
 }  // namespace
 
@@ -88,6 +85,7 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
     throw Error(Error::kArgument, is_exiting_ ? stop_->what() : kDestroyed);
   if (origin && origin->added) origin->added = disturbances_.take_added();
   if (origin && !is_own_thread()) latest_caller_ = ::pthread_self();
+  if (!is_own_thread()) latest_ = turn;
   turn->position_ = ++turns_;
   turn->issuer_ = served;
   turn->look_at_tensors(true);  // One may have come and gone within the call.
@@ -108,21 +106,52 @@ bool Gate::release_inputs(const Turn& turn, const std::function<void()>& read) {
   const auto writes_them = [&](const Footprint* earlier) {
     return earlier && turn.footprint()->copies_output_of(*earlier);
   };
-  if (std::ranges::any_of(open_, writes_them) ||
+  if (std::ranges::any_of(open_, writes_them, &Turn::footprint) ||
       std::ranges::any_of(held_.begin(), place, writes_them, &Turn::footprint))
     return false;
   read();
   return true;
 }
 
-bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
+bool Gate::wait_for(const Turn& turn, Signals signals, Clock::time_point limit) {
   if (is_own_thread()) advance_until([&] { return turn.has_ended(); });
   for (Clock::time_point now = Clock::now(); !turn.has_ended() && now < limit; now = Clock::now()) {
     avoid_deadlock(turn.position(), [&] { return turn.has_ended(); });
     wait_briefly_for(turn, std::min(served ? kLookForDeadlock : kLongestWait, limit - now));
-    if (!turn.has_ended()) run_signal_handlers();
+    if (!turn.has_ended() && signals == Signals::kHandled) run_signal_handlers();
   }
   return turn.has_ended();
+}
+
+void Gate::wait_for_python(const std::function<void()>& wait) try {
+  wait();
+} catch (const py::error_already_set&) {
+  if (is_pytorchs_own_call()) await_all_turns(Signals::kLeftPending);
+  throw;
+}
+
+void Gate::await_all_turns(Signals signals) {
+  if (is_own_thread() || ::getpid() != process_) return;
+  const WithoutGil without_gil;
+  Lock lock(mutex_);
+  const std::shared_ptr<Turn> latest = latest_.lock();
+  lock.unlock();
+  if (latest) wait_for(*latest, signals);
+}
+
+void Gate::await_writers_of(const Extents& memory) {
+  if (served || ::getpid() != process_) return;
+  if (const std::shared_ptr<Turn> writer = last_writer_of(memory))
+    wait_for(*writer, Signals::kHandled);
+}
+
+std::shared_ptr<Turn> Gate::last_writer_of(const Extents& memory) {
+  const Lock lock(mutex_);
+  for (const auto* turns : {&held_, &open_}) {
+    for (const std::shared_ptr<Turn>& turn : *turns | std::views::reverse)
+      if (turn->footprint() && turn->footprint()->writes(memory)) return turn;
+  }
+  return nullptr;
 }
 
 void Gate::wait_briefly_for(const Turn& turn, Clock::duration patience) {
@@ -188,7 +217,7 @@ void Gate::release_thread_of(const Gate& other, const std::function<bool()>& unl
 void Gate::issue(std::shared_ptr<Turn> turn) {
   if (const Origin* origin = turn->origin()) {
     if (running_callbacks_ > 0) turn->look_at_tensors(true);
-    open_with_copies_ += has_copies(open_.emplace_back(turn->footprint()));
+    open_with_copies_ += has_copies(open_.emplace_back(turn)->footprint());
     stop_ ? turn->turn_away(*stop_)
           : turn->issue(disturbances_.place_of(*origin, running_callbacks_ > 0));
   } else {
@@ -218,7 +247,8 @@ bool Gate::must_follow_an_open_one(const Turn& turn) const {
   const Footprint* own = turn.footprint();
   return own && (own->has_copies() || open_with_copies_ > 0) &&
          std::ranges::any_of(
-             open_, [&](const Footprint* open) { return open && own->must_follow(*open); });
+             open_, [&](const Footprint* open) { return open && own->must_follow(*open); },
+             &Turn::footprint);
 }
 
 void Gate::end_next(Lock& lock, Clock::duration patience, bool is_waiter) {
@@ -286,7 +316,7 @@ Error Gate::error_of(lc_status status, const std::string& text, uint64_t number)
 void Gate::collective_has_ended(const Turn& turn) {
   const Lock lock(mutex_);
   open_with_copies_ -= has_copies(turn.footprint());
-  open_.erase(std::ranges::find(open_, turn.footprint()));
+  open_.erase(std::ranges::find(open_, &turn, &std::shared_ptr<Turn>::get));
   issue_all_that_may_start();
 }
 

@@ -36,6 +36,7 @@
 #include "footprint.hpp"
 #include "latecomer/latecomer.h"
 #include "place.hpp"
+#include "signals.hpp"
 
 namespace lc::pytorch {
 
@@ -115,8 +116,14 @@ class Gate {
   // For a collective whose inputs are the program's again after the call. Has it `read` them now if
   // it is held. Returns false if an earlier collective has yet to write them.
   bool release_inputs(const Turn& turn, const std::function<void()>& read);
-  // Returns whether the turn has ended. Ctrl-C throws. Either way the turn goes on.
-  bool wait_for(const Turn& turn, Clock::time_point limit = Clock::time_point::max());
+  // Returns whether the turn has ended. A signal's handler may throw. Either way the turn goes on.
+  bool wait_for(const Turn& turn, Signals signals,
+                Clock::time_point limit = Clock::time_point::max());
+  // Round a wait with handlers, which Python has called (signals.hpp).
+  void wait_for_python(const std::function<void()>& wait);
+  // These two do nothing in a callback, which is earlier than the turns that are left.
+  void await_all_turns(Signals signals);
+  void await_writers_of(const Extents& memory);
   // A callback that waits for a later turn brings forward all the turns up to that one.
   void advance_until(const std::function<bool()>& done);
   // Call it again and again while waiting for that position here, on the thread of another group.
@@ -155,6 +162,7 @@ class Gate {
   void count_running_callbacks(int change);
   void issue_all_that_may_start();
   bool must_follow_an_open_one(const Turn& turn) const;
+  std::shared_ptr<Turn> last_writer_of(const Extents& memory);
   void release_thread_of(const Gate& other, const std::function<bool()>& unless);
   void end_next(Lock& lock, Clock::duration patience, bool is_waiter = false);
   void wait_briefly_for(const Turn& turn, Clock::duration patience);
@@ -175,7 +183,8 @@ class Gate {
   std::condition_variable news_for_waiters_;
   std::deque<std::shared_ptr<Turn>> issued_;
   std::deque<std::shared_ptr<Turn>> held_;  // From the first that must wait on.
-  std::deque<const Footprint*> open_;  // Of those issued, and without an outcome. Some are null.
+  std::deque<std::shared_ptr<Turn>> open_;  // The collectives that are issued, without an outcome.
+  std::weak_ptr<Turn> latest_;              // That the program has asked for.
   int open_with_copies_ = 0;
   int running_callbacks_ = 0;  // More than one if a callback waits for a later turn.
   // Unless that is waiting for a collective of this group.

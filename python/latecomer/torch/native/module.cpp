@@ -56,7 +56,9 @@ void bind_gate(py::module_& module) {
   py::class_<Gate, std::shared_ptr<Gate>>(module, "Gate")
       .def(py::init([](py::object handle, Milliseconds timeout) {
         auto* comm = reinterpret_cast<lc_comm*>(handle.attr("pointer").cast<uintptr_t>());
-        return std::make_shared<Gate>(comm, share(std::move(handle)), timeout);
+        auto gate = std::make_shared<Gate>(comm, share(std::move(handle)), timeout);
+        note_gate(gate);
+        return gate;
       }))
       .def_property_readonly(
           "birth_ns",
@@ -95,6 +97,18 @@ PYBIND11_MODULE(_backend, module) {
   py::class_<Sequel, std::shared_ptr<Sequel>>(module, "Sequel");
   py::class_<Work, c10::intrusive_ptr<Work>>(
       module, "Work", py::module_::import("torch._C._distributed_c10d").attr("Work"))
+      .def(
+          "wait",
+          [](Work& work, Milliseconds timeout) {
+            work.wait_for_python(timeout);
+            return true;
+          },
+          py::arg("timeout") = kNoTimeout)
+      .def("result",
+           [](Work& work) {
+             work.wait_for_python(kNoTimeout);
+             return work.result();
+           })
       .def_property_readonly("_gate", &Work::gate)
       .def_property_readonly("_sequel", &Work::sequel)
       .def_property_readonly("_position", [](const Work& work) { return work.position(); });
@@ -110,7 +124,10 @@ PYBIND11_MODULE(_backend, module) {
   module.def("hang_up_after_python", HangUp::after_python);
   module.def("calls_of_thread", [] { return calls_of_thread; });
   module.def("accepted_calls_of_thread", [] { return accepted_calls_of_thread; });
-  module.def("set_functional", [](bool is) { is_functional = is; });
+  module.def("read_inputs_at_the_line", read_inputs_at_the_line);
+  module.def("await_writers_of", await_writers_of);
+  module.def("await_all_turns",
+             [](const BackendPointer& own) { dynamic_cast<Backend&>(*own).await_all_turns(); });
   module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
   module.def("create", [](int rank, int size, const py::object& group, py::object reconfigurer) {
     return BackendPointer(c10::make_intrusive<Backend>(rank, size, group, std::move(reconfigurer)));

@@ -1,11 +1,14 @@
 #include "point_to_point.hpp"
 
 #include <ATen/record_function.h>
+#include <c10/util/ScopeExit.h>
 
 #include <future>
+#include <ranges>
 #include <set>
 
 #include "footprint.hpp"
+#include "functional.hpp"
 #include "hang_up.hpp"
 #include "interruption.hpp"
 #include "message.hpp"
@@ -46,12 +49,12 @@ bool has_failed(const WorkPointer& receive) try {
 }  // namespace
 
 // Gloo's own handle would wait only for as long as it had to connect.
-class PointToPoint::Transfer final : public c10d::Work {
+class PointToPoint::Transfer final : public ListedWork {
  public:
   // `target` is undefined for a send. Without a `partner`, any will do.
   Transfer(WorkPointer work, std::optional<int> partner, Tensor message, Tensor target,
            milliseconds timeout, std::shared_ptr<PointToPoint> owner)
-      : c10d::Work(-1, work->retrieveOpType()),
+      : ListedWork(-1, work->retrieveOpType()),
         gloo_(owner->gloo()),
         work_(std::move(work)),
         partner_(partner),
@@ -60,7 +63,8 @@ class PointToPoint::Transfer final : public c10d::Work {
         timeout_(timeout),
         owner_(std::move(owner)) {}
 
-  bool wait(std::chrono::milliseconds timeout) override {
+  // Ends in spite of any signal: see interruption.hpp.
+  bool wait_with(Signals, std::chrono::milliseconds timeout) override {
     const WithoutGil without_gil;
     if (!await_end(timeout)) return false;
     deliver_receives_that_have_begun();
@@ -78,7 +82,11 @@ class PointToPoint::Transfer final : public c10d::Work {
  private:
   // Returns false if it has been aborted.
   bool await_end(std::chrono::milliseconds timeout) {
+    if (waiter_ == std::this_thread::get_id())
+      throw Error(Error::kOther, "a signal's handler cannot end the wait that it has interrupted");
     const std::lock_guard one_waiter(waiting_);
+    waiter_ = std::this_thread::get_id();
+    const auto leave = c10::make_scope_exit([&] { waiter_ = std::thread::id(); });
     const WorkPointer work = open_work();
     if (!work) return true;
     if (!wait_unless_lost(*work, timeout == kNoTimeout ? timeout_ : timeout)) return false;
@@ -103,25 +111,26 @@ class PointToPoint::Transfer final : public c10d::Work {
   }
 
   // Gloo would have filled their tensors by now: the partner's, since a rank's messages arrive in
-  // order, and earlier ones into this tensor. Oldest first, so that none undoes a later one.
+  // order, and earlier ones into any tensor that is filled now. Oldest first, so that none undoes a
+  // later one.
   void deliver_receives_that_have_begun() {
-    bool is_earlier = target_.defined() && !isCompleted();
-    for (const auto& receive : owner_->receives_begun_by(std::nullopt)) {
-      is_earlier &= receive.get() != this;
-      const bool is_due = receive->arrival->sender() == partner_.value_or(source_) ||
-                          (is_earlier && receive->overlaps(target_));
+    const auto begun = owner_->receives_begun_by(std::nullopt);
+    std::vector<Transfer*> due;
+    Extents filled;
+    for (const auto& receive : begun | std::views::reverse) {
+      if (receive->isCompleted()) continue;
+      Extents own;
+      own.add(receive->target_);
+      if (receive->arrival->sender() != partner_.value_or(source_) && !own.meet(filled)) continue;
+      filled.add(receive->target_);
+      due.push_back(receive.get());
+    }
+    for (Transfer* receive : due | std::views::reverse) {
       try {
-        if (is_due && receive->await_end(kNoTimeout)) receive->deliver();
+        if (receive->await_end(kNoTimeout)) receive->deliver();
       } catch (const std::exception&) {  // That is for its own wait to tell.
       }
     }
-  }
-
-  bool overlaps(const Tensor& tensor) const {
-    Extents own, other;
-    own.add(target_);
-    other.add(tensor);
-    return own.meet(other);
   }
 
   bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
@@ -144,6 +153,7 @@ class PointToPoint::Transfer final : public c10d::Work {
   }
 
   std::mutex waiting_;
+  std::atomic<std::thread::id> waiter_;
   c10::intrusive_ptr<c10d::Backend> gloo_;  // So the exit sees that a handle is open.
   WorkPointer work_;
   std::atomic<int> source_ = -1;

@@ -4,6 +4,7 @@
 
 #include <ATen/ATen.h>
 #include <ATen/TensorIterator.h>
+#include <ATen/TensorSubclassLikeUtils.h>
 #include <c10/core/InferenceMode.h>
 
 #include <cfenv>
@@ -23,6 +24,10 @@ class Unobserved {
   c10::impl::ForceDispatchKeyGuard keys_{c10::default_included_set, c10::default_excluded_set};
   c10::InferenceMode mode_;
 };
+
+// For a kernel under the key that every call passes, and that few operators have a kernel for.
+inline constexpr c10::DispatchKeySet kAfterBackendSelect(c10::DispatchKeySet::FULL_AFTER,
+                                                         c10::DispatchKey::BackendSelect);
 
 // For the little arithmetic that is not the library's. The thread may flush denormals, or round up.
 class DefaultFloatModes {
@@ -51,6 +56,12 @@ inline const Tensor& checked(const Tensor& tensor) {
           "a quantized tensor would lose its scale and zero point: pass its .dequantize(), or use "
           "the forms for objects");
   return tensor;
+}
+
+// Not a tracer's or a transform's stand-in, for one.
+inline bool has_plain_memory(const Tensor& tensor) {
+  return tensor.defined() && tensor.is_cpu() && tensor.layout() == at::kStrided &&
+         !tensor.is_nested() && tensor.has_storage() && !at::isTensorSubclassLike(tensor);
 }
 
 inline bool is_plain(const Tensor& tensor) {

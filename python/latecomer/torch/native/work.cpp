@@ -22,7 +22,7 @@ bool was_aborted(lc_comm* comm) {
 
 Work::Work(std::shared_ptr<Gate> gate, const Description& description,
            std::unique_ptr<Collective> collective, Tensors outputs)
-    : c10d::Work(-1, description.type, description.title, outputs),
+    : ListedWork(-1, description.type, description.title, outputs),
       gate_(std::move(gate)),
       is_registered_(c10d::allow_inflight_collective_as_graph_input()),
       description_(description),
@@ -30,7 +30,7 @@ Work::Work(std::shared_ptr<Gate> gate, const Description& description,
       outputs_(std::move(outputs)),
       future_(c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors())) {}
 
-void Work::take_turn(bool blocks) {
+void Work::take_turn(bool blocks, Signals signals) {
   // The record lies in the profile's memory, which may be freed once the call has returned.
   const auto record = c10::make_scope_exit([end = std::exchange(recordFunctionEndCallback_, {})] {
     if (end) end();
@@ -39,7 +39,7 @@ void Work::take_turn(bool blocks) {
   const bool owes_copy = collective_ && collective_->owes_copy_of_inputs();
   gate_->add({std::make_shared<c10::intrusive_ptr<Work>>(self), this}, blocks);
   if (blocks || (owes_copy && !gate_->release_inputs(*this, [&] { collective_->read_inputs(); })))
-    gate_->wait_for(*this);
+    gate_->wait_for_python([&] { gate_->wait_for(*this, signals); });
   if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
 }
 
@@ -56,13 +56,20 @@ bool Work::isCompleted() {
   return true;
 }
 
-bool Work::wait(Milliseconds timeout) {
+void Work::wait_for_python(Milliseconds timeout) {
+  gate_->wait_for_python([&] {
+    wait_with(Signals::kHandled, timeout);
+    run_signal_handlers();  // Or one would raise in the caller's next line.
+  });
+}
+
+bool Work::wait_with(Signals signals, Milliseconds timeout) {
   const std::shared_ptr<Turn> callback = open_callback();
   const Turn& last = callback ? *callback : *this;
   if (!last.has_ended() && !(gate_->is_own_thread() && isCompleted())) {
     const WithoutGil without_gil;
-    const bool is_limited = timeout > kNoTimeout;
-    if (!gate_->wait_for(last, is_limited ? Clock::now() + timeout : Clock::time_point::max())) {
+    const auto limit = timeout > kNoTimeout ? Clock::now() + timeout : Clock::time_point::max();
+    if (!gate_->wait_for(last, signals, limit)) {
       throw Error(Error::kTimeout, c10::str("the collective has not completed within ",
                                             timeout.count() / 1e3, " s, and goes on"));
     }

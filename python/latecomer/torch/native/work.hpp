@@ -5,7 +5,7 @@
 #include <torch/csrc/distributed/c10d/Work.hpp>
 
 #include "collective.hpp"
-#include "gate.hpp"
+#include "functional.hpp"
 
 namespace lc::pytorch {
 
@@ -15,7 +15,7 @@ struct Sequel {
   std::atomic<std::weak_ptr<Turn>> last_callback;
 };
 
-class Work final : public c10d::Work, public Turn {
+class Work final : public ListedWork, public Turn {
  public:
   struct Description {
     c10d::OpType type;
@@ -31,12 +31,13 @@ class Work final : public c10d::Work, public Turn {
 
   const std::shared_ptr<Gate>& gate() const { return gate_; }
   // Needs the GIL released. Throws if the library refuses the arguments at once.
-  void take_turn(bool blocks);
+  void take_turn(bool blocks, Signals signals);
 
   const std::shared_ptr<Sequel>& sequel() const { return sequel_; }
 
   bool isCompleted() override;
-  bool wait(Milliseconds timeout) override;
+  bool wait_with(Signals signals, Milliseconds timeout) override;
+  void wait_for_python(Milliseconds timeout);
   void synchronize() override;
   // Waits if it must: until the end, the tensors may hold anything.
   Tensors result() override;
