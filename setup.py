@@ -31,6 +31,7 @@ class BuildWithLibrary(build_py):
         super().run()
         library = os.environ.get("PREBUILT_LIBLATECOMER") or build_library(Path(scratch, "cmake"))
         shutil.copy(library, Path(self.build_lib, "latecomer/liblatecomer.so"))
+        Path(self.build_lib, "latecomer/version.txt").write_text(self.distribution.get_version())
         headers = Path(self.build_lib, "latecomer/torch/native/latecomer")
         headers.mkdir(exist_ok=True)
         for name in "latecomer.h", "extension.h":

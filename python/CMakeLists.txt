@@ -15,6 +15,7 @@ foreach(header ${headers})
   file(CREATE_LINK ${header} ${package}/torch/native/latecomer/${name} SYMBOLIC)
 endforeach()
 file(CREATE_LINK ../../lib/liblatecomer.so ${package}/liblatecomer.so SYMBOLIC)
+file(WRITE ${package}/version.txt ${PROJECT_VERSION})
 
 # A compiler from conda-forge cannot use Debian's headers, though pkg-config knows them.
 find_package(PkgConfig REQUIRED)
@@ -62,7 +63,8 @@ file(RELATIVE_PATH library ${site}/latecomer
 set(installed_link ${PROJECT_BINARY_DIR}/packaging/liblatecomer.so)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/packaging)
 file(CREATE_LINK ${library} ${installed_link} SYMBOLIC)
-install(FILES ${sources} ${installed_link} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
+install(FILES ${sources} ${package}/version.txt ${installed_link}
+        DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
 if(TARGET python_quick)
   install(TARGETS python_quick DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
 endif()

@@ -33,10 +33,10 @@ using Arguments = std::span<PyObject* const>;
 
 // Set once, by `connect`.
 struct {
-  PyObject *ndarray, *empty, *float64, *op_codes, *undelivered;
+  PyObject *ndarray, *empty, *float64, *op_codes, *undelivered, *usual_request;
   double turn_s;
   PyObject *is_open, *pointer, *users, *calls, *shape, *dtype;  // Names of attributes.
-  PyObject *take_over, *acquire, *release;
+  PyObject *requests, *collect_dropped, *acquire, *release;
 } known;
 
 Owned share(PyObject* object) {
@@ -121,6 +121,30 @@ bool count_call(PyObject* handle) {
   return after && PyObject_SetAttr(handle, known.calls, after.get()) == 0;
 }
 
+// Lists a Request for one that the library has started. A signal's handler may raise as that is
+// made, and `agree` and `free` must know of it even so. So the exception waits for another try.
+Owned take_over(PyObject* handle, lc_request* request, std::array<PyObject*, 2> kept,
+                PyObject* result) {
+  constexpr int kMostTries = 100;
+  PyObject *type = nullptr, *error = nullptr, *traceback = nullptr;
+  Owned made;
+  for (int tries = 0; tries < kMostTries && !made; ++tries) {
+    made.reset(PyObject_CallFunction(known.usual_request, "ONOOO", handle,
+                                     PyLong_FromVoidPtr(request), result, kept[0], kept[1]));
+    if (!made) type ? PyErr_Clear() : PyErr_Fetch(&type, &error, &traceback);
+  }
+  const Owned requests = attribute(handle, known.requests);
+  const bool is_listed =
+      made && requests && PyDict_SetItem(requests.get(), made.get(), Py_None) == 0;
+  if (!is_listed) {  // Nothing else knows that the library still uses them.
+    for (PyObject* object : kept) Py_IncRef(object);
+  }
+  if (type) PyErr_Restore(type, error, traceback);
+  if (type || !is_listed) return nullptr;
+  return Owned(PyObject_CallMethodObjArgs(handle, known.collect_dropped, nullptr)) ? std::move(made)
+                                                                                   : nullptr;
+}
+
 enum class Form { kBlocking, kRequest };
 
 // `start` issues the call, which uses the memory of the objects in `kept`. Returns `result` once it
@@ -142,16 +166,10 @@ Owned run(Form form, PyObject* handle, std::array<PyObject*, 2> kept, PyObject* 
     if (status != LC_OK)
       return Owned(PyObject_CallMethod(handle, "fail", "iy", status, lc_last_error()));
     if (done) return share(result);
-    if (const Owned address{PyLong_FromVoidPtr(request)})
-      later.reset(PyObject_CallMethodObjArgs(handle, known.take_over, address.get(), result,
-                                             kept[0], kept[1], nullptr));
+    later = take_over(handle, request, kept, result);
   }
-  if (later)
-    return form == Form::kRequest ? std::move(later)
-                                  : Owned(PyObject_CallMethod(later.get(), "wait", nullptr));
-  // A signal's handler has raised, and nothing else may know that the library still uses them.
-  for (PyObject* object : kept) Py_IncRef(object);
-  return nullptr;
+  if (!later || form == Form::kRequest) return later;
+  return Owned(PyObject_CallMethod(later.get(), "wait", nullptr));
 }
 
 // (handle, and a Request's lock, address and failures). Returns whether it has succeeded in one
@@ -279,15 +297,27 @@ Owned halo(Arguments arguments) {
              });
 }
 
-// (ndarray, empty, float64, the codes of operations, the undelivered outputs, TURN_S)
+// (ndarray, empty, float64, the codes of operations, the undelivered outputs, UsualRequest, TURN_S)
 Owned connect(Arguments arguments) {
   const auto keep = [&](size_t index) { return share(arguments[index]).release(); };
   const auto name = PyUnicode_InternFromString;
-  known = {keep(0),           keep(1),         keep(2),
-           keep(3),           keep(4),         PyFloat_AsDouble(arguments[5]),
-           name("is_open"),   name("pointer"), name("_users"),
-           name("calls"),     name("shape"),   name("dtype"),
-           name("take_over"), name("acquire"), name("release")};
+  known = {keep(0),
+           keep(1),
+           keep(2),
+           keep(3),
+           keep(4),
+           keep(5),
+           PyFloat_AsDouble(arguments[6]),
+           name("is_open"),
+           name("pointer"),
+           name("_users"),
+           name("calls"),
+           name("shape"),
+           name("dtype"),
+           name("_requests"),
+           name("_collect_dropped"),
+           name("acquire"),
+           name("release")};
   return PyErr_Occurred() ? nullptr : share(Py_None);
 }
 
@@ -304,7 +334,7 @@ PyMethodDef method(const char* name) {
 }  // namespace
 
 PyMODINIT_FUNC PyInit__quick() {  // NOLINT: Python chooses the name.
-  static PyMethodDef methods[] = {method<connect, 6>("connect"),
+  static PyMethodDef methods[] = {method<connect, 7>("connect"),
                                   method<allreduce<Form::kBlocking>, 4>("allreduce"),
                                   method<allreduce<Form::kRequest>, 4>("iallreduce"),
                                   method<broadcast, 3>("broadcast"),

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 import operator
 from typing import Any, Literal, get_args
 
@@ -17,6 +18,7 @@ from ._native import TYPES
 Op = Literal["sum", "min", "max", "minloc", "maxloc", "bit_and", "bit_or", "bit_xor",
              "logical_and", "logical_or", "logical_xor", "avg"]
 _OP_CODES = {name: code for code, name in enumerate(get_args(Op))}
+_FIRST_ADDED_DTYPE = 256  # NumPy numbers those of other packages from here, or with -1.
 
 
 def indexed(dtype: DTypeLike) -> np.dtype:
@@ -29,6 +31,8 @@ def name_of(dtype: np.dtype) -> str:
     """The same for two dtypes only if they read the same bytes as the same values."""
     if dtype.subdtype:
         return f"{name_of(dtype.base)}{dtype.shape}"
+    if dtype.names is None and not 0 <= dtype.num < _FIRST_ADDED_DTYPE:
+        return f"{dtype.name} ({dtype.str})"  # Most of the 8-bit floats have one `str`.
     if dtype.names is None:
         return dtype.name if dtype.isnative and dtype.kind in "biufc" else dtype.str
     fields = (f"{name!r}: {name_of(dtype[name])} at {dtype.fields[name][1]}" for name in dtype.names)
@@ -45,8 +49,10 @@ _TYPE_CODES = {"uint8": TYPES.index("byte"),
 _PARTS = {"complex128": "float64", "complex64": "float32"}
 
 
-def label_of(type_name: str) -> str | None:
-    """What the ranks must compare before a call, because the library is told another type."""
+def label_of(type_name: str, row: tuple[int, ...] = ()) -> str | None:
+    """What the ranks must compare before a call, because the library is told another type, or counts no rows."""
+    if math.prod(row) != 1:
+        return f"rows of {row} x {type_name}"
     return None if type_name in _TYPE_CODES else type_name
 
 

@@ -3,13 +3,14 @@ from __future__ import annotations
 import functools
 import math
 import operator
+from collections.abc import Mapping, Set
 from ctypes import byref, c_char, c_uint64, sizeof
 from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, Union, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _usual
+from . import _interruptible, _usual
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
 from ._fields import Outputs, steady
@@ -129,7 +130,7 @@ class Communicator:
 
     def await_verdict(self) -> None:
         """After a failure that is not agreed, waits for the verdict that `shrink` needs."""
-        self._handle.call(lib.lc_comm_await_verdict)
+        _interruptible.call(lambda: self._handle.call(lib.lc_comm_await_verdict), lambda _: None)
 
     def shrink(self) -> Communicator:
         """After a verdict, collective over the ranks not blamed: a communicator of them."""
@@ -159,7 +160,7 @@ class Communicator:
 
     def dump(self, fd: int = 2) -> None:
         """Writes this rank's latest collectives to a file descriptor."""
-        self._handle.call(lib.lc_comm_dump, fd)
+        self._handle.call(lib.lc_comm_dump, c_integer(fd, "fd"))
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> np.ndarray:
         """As numpy.empty, but a library buffer, which a reduction reads without a copy."""
@@ -276,9 +277,10 @@ class Communicator:
                    out: np.ndarray | None = None) -> Request[Any]:
         if (request := _usual.iallreduce(self._handle, array, op, out)) is not NotImplemented:
             return request
-        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
+        given, outputs = readable(array), Outputs(self._handle)
         result = output(out, given.shape, given.dtype)
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(given, op))
+        given, room = outputs.add_beside(given, result, 0)
+        arguments = (given.ctypes.data, room.ctypes.data, *_reduction(given, op))
         return self._start(lib.lc_iallreduce, arguments, given, _like(array, result, out), outputs)
 
     @_collective
@@ -309,20 +311,23 @@ class Communicator:
     @_collective
     def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
                 out: np.ndarray | None = None) -> Request[Any]:
-        given = steady(self._handle, readable(array))
+        given = readable(array)
         how = (*_reduction(given, op), c_integer(root, "root"))
         if root != self.rank:
+            given = steady(self._handle, given)
             return self._start(lib.lc_ireduce, (given.ctypes.data, None, *how), given, lambda: None)
         result, outputs = output(out, given.shape, given.dtype), Outputs(self._handle)
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *how)
+        given, room = outputs.add_beside(given, result, 0)
+        arguments = (given.ctypes.data, room.ctypes.data, *how)
         return self._start(lib.lc_ireduce, arguments, given, _like(array, result, out), outputs)
 
     @_collective
     def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
                         out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
+        given, outputs = readable(array), Outputs(self._handle)
         result = output(out, (self._shares(given)[0], *given.shape[1:]), given.dtype)
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(result, op))
+        given, room = outputs.add_beside(given, result, 0, -self.rank * result.nbytes)
+        arguments = (given.ctypes.data, room.ctypes.data, *_reduction(result, op))
         return self._start(lib.lc_ireduce_scatter, arguments, given, lambda: result, outputs)
 
     @_collective
@@ -337,19 +342,22 @@ class Communicator:
 
     @_collective
     def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
+        given, outputs = readable(array), Outputs(self._handle)
         result = output(out, (self.size, *given.shape), given.dtype)
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_movement(given))
+        given, room = outputs.add_beside(given, result, self.rank * given.nbytes)
+        arguments = (given.ctypes.data, room.ctypes.data, *_movement(given))
         return self._start(lib.lc_iallgather, arguments, given, lambda: result, outputs)
 
     @_collective
     def iallgatherv(self, array: ArrayLike, counts: Sequence[int], *,
                     out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
+        given, outputs, counts = readable(array), Outputs(self._handle), self._rows(counts)
         result, listed = self._joined(given, counts, out)
         if len(given) != counts[self.rank]:
             raise ArgumentError(f"the input has shape {given.shape}, but its count is {counts[self.rank]}")
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, listed, _movement(given)[1])
+        row_bytes = math.prod(given.shape[1:]) * given.itemsize
+        given, room = outputs.add_beside(given, result, sum(counts[:self.rank]) * row_bytes)
+        arguments = (given.ctypes.data, room.ctypes.data, listed, _movement(given)[1])
         return self._start(lib.lc_iallgatherv, arguments, given, lambda: result, outputs)
 
     @_collective
@@ -360,7 +368,8 @@ class Communicator:
     @_collective
     def ialltoallv(self, array: ArrayLike, counts: Sequence[int], out_counts: Sequence[int], *,
                    out: np.ndarray | None = None) -> Request[np.ndarray]:
-        return self._alltoall(readable(array), counts, out_counts, out)
+        given = readable(array)
+        return self._alltoall(given, counts, out_counts, out, given.shape[1:])
 
     @_collective
     def igather(self, array: ArrayLike, root: int = 0, *, out: np.ndarray | None = None) -> Request[Any]:
@@ -369,7 +378,8 @@ class Communicator:
     @_collective
     def igatherv(self, array: ArrayLike, counts: Sequence[int] | None, root: int = 0, *,
                  out: np.ndarray | None = None) -> Request[Any]:
-        return self._gather(readable(array), counts, root, out)
+        given = readable(array)
+        return self._gather(given, counts, root, out, given.shape[1:])
 
     @_collective
     def iscatter(self, array: ArrayLike | None, root: int = 0, *, out: np.ndarray) -> Request[np.ndarray]:
@@ -389,8 +399,7 @@ class Communicator:
     def ihalo(self, sends: Blocks, receives: Blocks) -> Request[None]:
         if (request := _usual.ihalo(self._handle, sends, receives)) is not NotImplemented:
             return request
-        sent = [(rank, readable(array, "a block to send"), *tag)
-                for rank, array, *tag in sends if rank is not None]
+        sent = self._to_send(sends)
         filled = [(rank, writable(array, "a block to receive"), *tag)
                   for rank, array, *tag in receives if rank is not None]
         outputs = Outputs(self._handle)
@@ -400,17 +409,20 @@ class Communicator:
 
     @_collective
     def ihalo_bounded(self, sends: Blocks, receives: Blocks) -> Request[list[int]]:
-        sent = [(rank, readable(array, "a block to send"), *tag)
-                for rank, array, *tag in sends if rank is not None]
-        outputs, rooms = Outputs(self._handle), []
-        for rank, array, *tag in receives:
+        def count(index: int) -> int:
+            return int(lengths[index] // max(rooms[index][1].itemsize, 1))
+
+        sent, outputs = self._to_send(sends), Outputs(self._handle)
+        rooms: list[tuple[Any, ...]] = []
+        for index, (rank, array, *tag) in enumerate(receives):
             if rank is None or rank < 0:
                 rooms.append((-1, np.empty(0), 0))
             else:
-                rooms.append((rank, outputs.add(writable(array, "a block to receive"), in_part=True), *tag))
+                room = outputs.add(writable(array, "a block to receive"), functools.partial(count, index))
+                rooms.append((rank, room, *tag))
         arguments, lengths = bounded_arguments([_block(*each) for each in sent], [_block(*each) for each in rooms])
         return outputs.start(lib.lc_ihalo_bounded, arguments, (sent, rooms, lengths),
-                             lambda: [length // max(room[1].itemsize, 1) for length, room in zip(lengths, rooms)])
+                             lambda: list(map(count, range(len(rooms)))))
 
     @_collective
     def isave(self, part: ArrayLike | bytes) -> Request[None]:
@@ -421,27 +433,32 @@ class Communicator:
     def irestore(self) -> Request[None]:
         return Outputs(self._handle).start(lib.lc_irestore, (), None, lambda: None)
 
-    def _start(self, function: Any, arguments: tuple, given: np.ndarray,
-               finish: Callable[[], Result], outputs: Outputs | None = None) -> Request[Result]:
-        self._handle.compare(label_of(name_of(given.dtype)))
+    def _to_send(self, blocks: Blocks) -> list[tuple[Any, ...]]:
+        return [(rank, steady(self._handle, readable(array, "a block to send")), *tag)
+                for rank, array, *tag in blocks if rank is not None]
+
+    def _start(self, function: Any, arguments: tuple, given: np.ndarray, finish: Callable[[], Result],
+               outputs: Outputs | None = None, row: tuple[int, ...] = ()) -> Request[Result]:
+        """`row` is the shape of what the call's counts count, if the library cannot tell that from them."""
+        self._handle.compare(label_of(name_of(given.dtype), row))
         return (outputs or Outputs(self._handle)).start(function, arguments, given, finish)
 
     def _alltoall(self, given: np.ndarray, counts: Sequence[int], out_counts: Sequence[int],
-                  out: np.ndarray | None) -> Request[np.ndarray]:
+                  out: np.ndarray | None, row: tuple[int, ...] = ()) -> Request[np.ndarray]:
         given, outputs = steady(self._handle, given), Outputs(self._handle)
         result, received = self._joined(given, out_counts, out)
         arguments = (given.ctypes.data, self._listed(given, counts), outputs.add(result).ctypes.data, received,
                      _movement(given)[1])
-        return self._start(lib.lc_ialltoallv, arguments, given, lambda: result, outputs)
+        return self._start(lib.lc_ialltoallv, arguments, given, lambda: result, outputs, row)
 
     def _gather(self, given: np.ndarray, counts: Sequence[int] | None, root: int,
-                out: np.ndarray | None) -> Request[Any]:
+                out: np.ndarray | None, row: tuple[int, ...] = ()) -> Request[Any]:
         given, outputs = steady(self._handle, given), Outputs(self._handle)
         result, listed = self._joined(given, counts, out) if root == self.rank else (None, None)
         count, type_code = _movement(given)
         arguments = (given.ctypes.data, count, None if result is None else outputs.add(result).ctypes.data,
                      listed, type_code, c_integer(root, "root"))
-        return self._start(lib.lc_igatherv, arguments, given, lambda: result, outputs)
+        return self._start(lib.lc_igatherv, arguments, given, lambda: result, outputs, row)
 
     def _scatter(self, given: np.ndarray | None, counts: Sequence[int] | None, root: int,
                  out: np.ndarray) -> Request[np.ndarray]:
@@ -459,6 +476,8 @@ class Communicator:
         return [len(array) // self.size] * self.size
 
     def _rows(self, counts: Sequence[int] | None) -> list[int]:
+        if isinstance(counts, (Mapping, Set)):
+            raise ArgumentError(f"counts must be a list in the order of the ranks, not a {type(counts).__name__}")
         rows = [] if counts is None else [operator.index(count) for count in counts]
         if len(rows) != self.size or min(rows) < 0:
             raise ArgumentError("counts must have one number for each rank, and no negative one")

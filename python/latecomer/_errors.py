@@ -59,7 +59,7 @@ def error_of(status: int, comm: int | None, message: bytes | None = None) -> Err
         error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
         _explain_early_exit(error, comm)
         if error.cause == "mismatch" and _LABEL.search(text) and error.exited_rank is None:
-            error.args = (f"{text} (ranks compare their dtypes by empty halo blocks, so those may differ)",)
+            error.args = (f"{text} (ranks compare their dtypes by empty halo blocks, so those may differ, or their rows)",)
     missing, count = POINTER(c_int)(), c_size_t()
     if error.status == "startup" and comm and lib.lc_comm_missing(comm, byref(missing), byref(count)) == 0:
         error.missing_ranks = missing[: count.value]

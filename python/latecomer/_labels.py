@@ -32,12 +32,11 @@ def halo_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tuple[A
 
 
 def bounded_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tuple[tuple[Any, ...], Any]:
-    """For lc_ihalo_bounded, and the array that gets the lengths. The receiver cannot know which blocks
-    are empty, so all are labelled."""
-    rooms = _labelled(receives, even_if_empty=True)
+    """For lc_ihalo_bounded, and the array that gets the lengths."""
+    rooms = _labelled(receives)
     lengths = (c_uint64 * len(rooms))()
     bounded = (BoundedBlock * len(rooms))(*((*room, addressof(lengths) + 8 * i) for i, room in enumerate(rooms)))
-    return (*_c_list(_labelled(sends, even_if_empty=True)), bounded, len(rooms)), lengths
+    return (*_c_list(_labelled(sends)), bounded, len(rooms)), lengths
 
 
 def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
@@ -45,11 +44,11 @@ def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
     return (*_c_list(_spelled(label, (rank + 1) % size)), *_c_list(_spelled(label, (rank - 1) % size)))
 
 
-def _labelled(blocks: Sequence[Block], even_if_empty: bool = False) -> list[tuple[int, int, int, int]]:
+def _labelled(blocks: Sequence[Block]) -> list[tuple[int, int, int, int]]:
+    """Empty blocks count too, since the receiver of a bounded halo cannot know which they are."""
     labels: dict[int, list[str]] = {}
     for block in sorted(blocks, key=lambda block: block.tag):  # As the library pairs them.
-        if block.size_bytes or even_if_empty:
-            labels.setdefault(block.rank, []).append(block.type_name)
+        labels.setdefault(block.rank, []).append(block.type_name)
     fields = [block[:4] for block in blocks]
     for rank, names in labels.items():
         if set(names) != {"float64"}:  # One type can be told by having no label.

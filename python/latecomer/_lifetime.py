@@ -35,7 +35,6 @@ from ._labels import ring_arguments
 from ._loan import Loan
 from ._native import TYPES, lib
 from ._request import Request, Result
-from ._usual import UsualRequest
 
 # With more in flight, some have probably been dropped without a wait, and must not pile up.
 _MANY_REQUESTS = 64
@@ -154,13 +153,6 @@ class Handle:
     def fail(self, status: int, message: bytes) -> None:
         """For python/quick.cpp."""
         self.tell(self.error_of(status, message))
-
-    def take_over(self, address: int, result: Result, *arrays: Any) -> Request[Result]:
-        """For a request that python/quick.cpp has started."""
-        request = UsualRequest(self, address, result, arrays)
-        self._requests[request] = None
-        self._collect_dropped()
-        return request
 
     def compare(self, label: str | None) -> None:
         """Makes the next collective a mismatch unless all ranks have given it the same label."""

@@ -1,5 +1,6 @@
 """latecomer.h, for ctypes, which releases the GIL during every call."""
 
+import os
 from ctypes import (CDLL, CFUNCTYPE, POINTER, Structure, c_char_p, c_double, c_int, c_size_t, c_uint64,
                     c_void_p)
 from pathlib import Path
@@ -47,8 +48,22 @@ class Checkpoint(Structure):
     _fields_ = [("ranks", c_int), ("parts", POINTER(Part)), ("part_count", c_size_t)]
 
 
+def _open() -> CDLL:
+    """A process has one copy. The compiled modules find that by its name, so one that is loaded already comes first."""
+    version = Path(__file__).with_name("version.txt").read_text().strip()
+    try:
+        library = CDLL(f"liblatecomer.so.{version.partition('.')[0]}", os.RTLD_NOLOAD)
+    except OSError:
+        library = CDLL(str(Path(__file__).with_name("liblatecomer.so")))
+    library.lc_version.restype = c_char_p
+    if (loaded := library.lc_version().decode()) != version:
+        raise ImportError(f"the package latecomer is of version {version}, but the process has loaded liblatecomer "
+                          f"{loaded}: install both of one version")
+    return library
+
+
 def _load() -> CDLL:
-    library = CDLL(str(Path(__file__).with_name("liblatecomer.so")))
+    library = _open()
     pointer = c_void_p
     reduction = [pointer, pointer, pointer, c_uint64, c_int, c_int]  # comm, in, out, count, type, op
     signatures: "dict[str, list]" = {
@@ -105,7 +120,7 @@ def _load() -> CDLL:
     }
     for name, arguments in signatures.items():
         getattr(library, "lc_" + name).argtypes = arguments
-    for function in library.lc_comm_host, library.lc_last_error, library.lc_version:
+    for function in library.lc_comm_host, library.lc_last_error:
         function.restype = c_char_p
     library.lc_comm_id.restype = c_uint64
     return library

@@ -201,7 +201,17 @@ class Pip(PackageTest):
                            "--no-build-isolation", "--target", site, source))
         self.assertTrue((site / "latecomer/py.typed").exists())
         self.assert_python_uses(site, site)
+        self.assert_python_uses_a_copy_that_is_loaded_already(site)
         self.assert_nothing_searches_the_current_folder(site)
+
+    def assert_python_uses_a_copy_that_is_loaded_already(self, site):
+        script = f"import ctypes; ctypes.CDLL('{BIN.parent / 'lib/liblatecomer.so'}'); {LOADED}"
+        command = "env", "-C", self.scratch, f"PYTHONPATH={site}", sys.executable, "-c", script
+        output = self.output_of(run(*command))
+        self.assertRegex(output, r"^2\.5 ")
+        self.assertEqual(len(set(re.findall(r"\S*liblatecomer\.so\S*", output))), 1)
+        (note := site / "latecomer/version.txt").write_text(note.read_text() + "1")
+        self.assertIn("install both of one version", run(*command).stderr)
 
 
 class Info(ProgramTest):

@@ -57,6 +57,13 @@ class Jobs(ProgramTest):
         for ending in "rank 0 exited with status 1", "rank 1 exited with status 2":
             self.assertIn(ending, finished.stderr)
 
+    def test_a_free_threaded_python_does_without_the_compiled_module(self):
+        self.output_of(run_job(1, 1, *PYTHON, "-c", textwrap.dedent("""
+            import numpy, sys
+            sys.abiflags = "t"
+            import latecomer
+            assert latecomer.init().allreduce(1.0) == 1 and "latecomer._quick" not in sys.modules""")))
+
     def test_the_example(self):
         output = self.output_of(run_job(4, 2, *PYTHON, HERE.parents[1] / "examples/allreduce.py"))
         self.assertEqual(output.count("has 0.4 and 6.0"), 4)
@@ -371,6 +378,14 @@ class CtrlC(ProgramTest):
                 "comm = latecomer.init(); request = comm.rank or comm.iallreduce(1)", wait,
                 "print('sum', request.wait())", "print('sum', comm.allreduce(2))")
             self.assertEqual(output.count("sum 3"), 2, wait)
+
+    def test_agree_after_a_call_that_was_interrupted_in_its_first_turn(self):
+        output = self.run_interrupted(
+            "comm = latecomer.init(); signal.signal(signal.SIGALRM, signal.default_int_handler); "
+            "import unittest; first = unittest.TestCase().assertRaises; "
+            "comm.rank or first(KeyboardInterrupt, lambda: (signal.setitimer(0, 0.05), comm.allreduce(1.0)))",
+            "comm.agree()", "comm.agree(); print('agreed')", "print('sum', comm.allreduce(2.0))")
+        self.assertRegex(output, "agreed")
 
     def test_a_blocking_call_that_goes_on_sums_no_later_input(self):
         def output_if_filled_with(value):

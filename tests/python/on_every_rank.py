@@ -218,6 +218,43 @@ class Fields(unittest.TestCase):
             call(whole[["value", "index"]])
             self.assertEqual(whole.tolist(), [(5, 5, 3)] * comm.size)
 
+    def test_a_bounded_halo_writes_only_what_has_come(self):
+        whole = np.full(8, 5 * (comm.rank == comm.size - 1), self.WHOLE)
+        with self.rank_0_first():
+            requests = [comm.ibroadcast(whole, comm.size - 1),
+                        comm.ihalo_bounded([(comm.rank, np.full(2, 9, self.WHOLE)[["value"]])],
+                                           [(comm.rank, whole.reshape(2, 4)[["value"]])])]
+        self.assertEqual(latecomer.wait_all(requests)[1], [2])
+        self.assertEqual(whole.tolist(), [(9, 5, 5)] * 2 + [(5, 5, 5)] * 6)
+
+    def test_rooms_of_a_halo_may_overlap_only_in_different_fields(self):
+        def exchange(halo, *rooms):
+            halo([(comm.rank, np.ones_like(room)) for room in rooms], [(comm.rank, room) for room in rooms])
+
+        for halo in comm.halo, comm.halo_bounded:
+            whole = np.zeros(4, self.WHOLE)
+            for other in whole[["value"]][2:], whole[2:], whole.view("u1")[-16:-15]:
+                self.assertRaisesRegex(latecomer.ArgumentError, "overlap", exchange, halo, whole[["value"]], other)
+            exchange(halo, whole[["value"]], whole[["index"]], whole.view("i4")[3:4])
+            self.assertEqual(whole.tolist(), [(1, 1, 1)] + [(1, 1, 0)] * 3)
+
+    def test_an_input_may_overlap_the_output_as_a_plain_one_may(self):
+        def outcome(call, array):
+            try:
+                return call(array)[["value", "index"]].tolist()
+            except latecomer.ArgumentError as error:
+                return "not in place" in str(error)
+
+        size, own = comm.size, 2 * comm.rank
+        for shift in 0, 1:
+            for call in (lambda x: comm.allreduce(x[:2], "minloc", out=x[shift:][:2]),
+                         lambda x: comm.allgather(x[own + shift:][:2], out=x[:2 * size]),
+                         lambda x: comm.allgatherv(x[own + shift:][:2], [2] * size, out=x[:2 * size]),
+                         lambda x: comm.reduce_scatter(x[:2 * size], "minloc", out=x[own + shift:][:2]),
+                         lambda x: comm.reduce_scatter(x[:2 * size], "minloc", out=x[shift:][:2])):
+                plain, fields = np.ones(2 * size + 1, self.PAIR), np.ones(2 * size + 1, self.WHOLE)[["value", "index"]]
+                self.assertEqual(outcome(call, fields), outcome(call, plain))
+
     def test_a_library_buffer_has_the_axes_of_its_dtype(self):
         self.assertEqual(comm.empty(2, "(2,)f8").shape, (2, 2))
 
@@ -267,6 +304,16 @@ class Fields(unittest.TestCase):
             whole["other"] += 1
         assert_array_equal(least.wait()["value"], 1)
 
+    def test_in_a_halo_too_behind_a_request_that_writes_another_block(self):
+        whole, written, rooms = np.ones(1000, self.WHOLE), np.ones(1000), (np.zeros(1000, self.PAIR), np.zeros(1000))
+        with self.rank_0_first():
+            comm.iallreduce(written, out=written)
+            halo = comm.ihalo([(comm.rank, whole[["value", "index"]]), (comm.rank, written)],
+                              [(comm.rank, room) for room in rooms])
+            whole["other"] += 1
+        halo.wait()
+        self.assertEqual((rooms[0][-1].tolist(), rooms[1][-1]), ((1, 1), comm.size))
+
     def test_a_whole_library_buffer_has_none_in_its_padding(self):
         pairs = comm.empty(3, self.PAIR)
         pairs[:] = comm.rank
@@ -305,6 +352,25 @@ class Types(unittest.TestCase):
         for arrays in (np.ones(2), np.ones(1, complex)), (np.ones(2, "u1"), np.ones(2, bool)):
             op = "sum" if arrays[0].dtype == float else "max"
             self.assert_mismatch(lambda doomed, own: doomed.allreduce(own, op), arrays[comm.rank == 0])
+
+    def test_those_that_other_packages_add_have_names_of_their_own(self):
+        added = [mock.Mock(num=256 + index, subdtype=None, names=None, kind="V", str="<V1") for index in range(2)]
+        added[0].name, added[1].name = "float8_e4m3fn", "float8_e4m3fnuz"  # As ml_dtypes has them.
+        self.assertEqual(len(set(map(latecomer._arrays.name_of, [*added, np.dtype("V1")]))), 3)
+
+    def test_rows_that_differ_are_a_mismatch_though_the_elements_add_up(self):
+        own = np.zeros((2 * comm.size, 3) if comm.rank else (3 * comm.size, 2))
+        counts = [len(own) // comm.size] * comm.size
+        self.assert_mismatch(lambda doomed, own: doomed.alltoallv(own, counts, counts), own)
+        for root in 0, 1:
+            self.assert_mismatch(lambda doomed, own: doomed.gatherv(own, [len(own)] * comm.size, root), own)
+
+    def test_the_two_forms_of_halo_match_with_empty_blocks_too(self):
+        right, left = (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size
+        for count in 2, 0:
+            (comm.halo_bounded if comm.rank % 2 else comm.halo)(
+                [(right, np.ones(count, "f4"))], [(left, room := np.zeros(count, "f4"))])
+            self.assertEqual(room.tolist(), [1] * count)
 
     def test_that_are_equal_match_however_they_were_spelled(self):
         spelled_out = {"names": ["f0", "f1"], "formats": ["f8", "u1"], "offsets": [0, 8], "itemsize": 16}
@@ -533,6 +599,8 @@ class Arguments(unittest.TestCase):
             ("read-only", lambda: comm.halo([], [(0, np.frombuffer(b"12345678"))])),
             ("one of sum, min", lambda: comm.allreduce(good, "mean")),
             ("equal blocks", lambda: comm.reduce_scatter(1.0)),
+            ("not a dict", lambda: comm.allgatherv(np.ones(2), dict.fromkeys(RANKS, 2))),
+            ("not a set", lambda: comm.alltoallv(np.ones(RANK_SUM), set(RANKS), [comm.rank] * comm.size)),
             ("out of range", lambda: comm.broadcast(good, root=2**32)),
             ("the root is 99", lambda: comm.reduce(good, root=99)),
             ("not defined on", lambda: comm.allreduce(good, "bit_or")),
