@@ -10,15 +10,16 @@ Looking for the same mistake showed three more: a wait within the handler, a sec
 **Fix.** Only a caller who can wait again is interrupted (`native/signals.hpp`).
 
 - No handler runs under a wait that PyTorch's C++ has called.
-- `wait_tensor` has a kernel of ours, which leaves our handles registered until they have succeeded.
+- `wait_tensor` has a kernel of ours, which leaves our handles registered until they have ended, and remembers a failure.
 - If a handler raises in a wait of PyTorch's own Python, the exception is put off until the group's collectives have ended.
 
-| Option (reasoned) | Why not |
+| Option | Why not |
 |---|---|
 | Run no handler in any wait, as Gloo | The program's own waits would be deaf to Ctrl-C for up to the timeout. ZeRO would still drop all handles but the first. |
 | Register the one handle again before a handler runs | A tensor's other handles would be lost. |
+| Leave a failed handle registered | Built first. It kept its tensors for good, PyTorch warned of it at the exit, and `torch.Graphs` failed. |
 | Abort the group if a handler raises in PyTorch's code | A program that saves a checkpoint on Ctrl-C needs its group. |
 
 **Test.** `torch.Signals`.
 
-**Cost.** Ctrl-C in DDP's or an optimizer's wait takes effect only when that ends, as on Gloo. The output of a functional collective that has failed is kept until the exit, where PyTorch warns of it.
+**Cost.** Ctrl-C in DDP's or an optimizer's wait takes effect only when that ends, as on Gloo.

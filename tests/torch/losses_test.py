@@ -332,6 +332,26 @@ class SecondLosses(ProgramTest):
             rank or os.kill(pid[0], signal.SIGKILL)"""))
         self.assertEqual([*map(finished.stdout.count, ("also lost rank 4", "right"))], [3, 3], finished)
 
+    def test_one_that_freezes_before_the_first_verdict_ends_a_receive_within_2_s(self):
+        finished = run_job(5, 5, *program("""
+            signal.alarm(120)
+            dist.all_gather_object(pids := [None] * 5, os.getpid())
+            def freeze():
+                os.kill(pids[4], signal.SIGSTOP), time.sleep(0.5)
+                frozen_s.append(time.monotonic()), os.kill(pids[3], signal.SIGSTOP)
+            dist.barrier(), time.sleep(1)
+            if rank == 0:
+                frozen_s = []
+                threading.Thread(target=freeze).start()
+                try:
+                    dist.recv(torch.ones(1), 3)
+                except RuntimeError as error:
+                    print("in time" * (time.monotonic() - frozen_s[0] < 2), error, flush=True)
+                for pid in reversed(pids):
+                    os.kill(pid, signal.SIGKILL)
+            time.sleep(60)"""))
+        self.assertRegex(finished.stdout, "in time .*lost rank.* 3", finished)
+
     def lose_a_rank_after_a_mismatch_in(self, group, failure="dist.all_reduce(torch.ones(1 + (rank == 2)), group=group)"):
         finished = run_job(3, 1, *program(f"""
             signal.alarm(60)

@@ -165,6 +165,11 @@ class Replacements(Test):
             own.data = whole[:2]
             self.assert_refused("replaced", lambda own=own, whole=whole: setattr(own, "data", whole[2:]), self.CALLS[0], own)
 
+    def test_or_other_strides(self):
+        for change in torch.Tensor.t_, lambda own: setattr(own, "data", own.t()):
+            own = torch.zeros(2, 2)
+            self.assert_refused("strides", lambda own=own, change=change: change(own), self.CALLS[0], own)
+
     def test_or_frees_a_tensor_that_goes_through_a_copy(self):
         for call in self.CALLS:
             own = torch.empty_strided([2], [2])
@@ -206,6 +211,18 @@ class Messages(Test):
             for work in earlier:
                 work.wait()
             self.assertEqual(latest.tolist(), [10, count])
+
+    def test_a_collective_fills_the_receives_of_earlier_sends_as_with_gloo(self):
+        collectives = dist.barrier, lambda: start().get_future().wait()
+        for source, collective, length, value in itertools.product((1, None), collectives, (1, 300_000), range(1, 11)):
+            own, never = torch.full([length], RANK * value), torch.zeros(1)
+            works = [] if RANK else [dist.irecv(never, 1, tag=1), dist.irecv(own, source)]
+            RANK and dist.send(own, 0)
+            collective()
+            self.assertEqual((own[0], own[-1], never), (value, value, 0))
+            dist.barrier(), RANK and dist.send(never, 0, tag=1)
+            for work in works:
+                work.wait()
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from . import _backend
 from ._leaving import who_is_gone
 from ._losses import has_verdict, loss_in, unless_lost
 from ._meeting import Members
-from ._survivors import later_loss
+from ._survivors import later_loss, loss_by_silence
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
 _MOST_RANKS_UNASKED = 128
@@ -25,8 +25,10 @@ _TIME_TO_CONNECT = timedelta(seconds=30)
 _LONGEST_WAIT = timedelta(days=365)  # Centuries overflow Gloo's clock.
 
 
-def _loss_of_all(comm: Handle, partners: list[int]) -> tuple[str, list[int]] | None:
+def _loss_of_all(comm: Handle, partners: list[int], is_silent: bool) -> tuple[str, list[int]] | None:
     """A receive from any rank fails only once all are gone: Gloo cannot withdraw it, so it would swallow a message."""
+    if is_silent and not loss_in(comm, partners) and (text := loss_by_silence(comm, partners[0])):
+        return text, []
     if not (all(loss_in(comm, [each]) for each in partners) and (text := loss_in(comm, partners))):
         return None
     return text, [each for each in partners if not (has_verdict(comm) or later_loss(comm, [each]))]

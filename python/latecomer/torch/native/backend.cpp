@@ -23,7 +23,8 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
   ++calls_of_thread;
   const Numbers numbers = std::exchange(given_numbers, Numbers::kUnknown);
   const WithoutGil without_gil;
-  const std::shared_ptr<Gate> gate = members()->gate;
+  const std::shared_ptr<const Members> own = members();
+  const std::shared_ptr<Gate>& gate = own->gate;
   const Milliseconds timeout =
       options.timeout == c10d::kUnsetTimeout ? gate->timeout() : options.timeout;
   Work::Description description{type, title, 0, library_has_deadline_ ? kNoTimeout : timeout};
@@ -35,6 +36,8 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
     outputs = plan(*collective);
     description.origin = origin_of(*collective);
     description.origin.numbers = numbers;
+    description.origin.follows_a_message = own->point_to_point->has_sent_since_last_asked();
+    description.messages = own->point_to_point;
   } catch (const py::error_already_set&) {
     gate->abort();  // Ctrl-C has come between two steps, and the others have seen the first.
     throw;

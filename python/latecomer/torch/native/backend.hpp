@@ -2,7 +2,6 @@
 
 // The methods that PyTorch's dispatcher calls. Python makes the communicator, and frees it.
 
-#include "point_to_point.hpp"
 #include "work.hpp"
 
 namespace lc::pytorch {

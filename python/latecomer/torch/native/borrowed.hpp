@@ -3,9 +3,11 @@
 // Tensors whose memory a collective takes at its call, and uses in its turn.
 //
 // A callback that runs in between counts as earlier than the call. So if it gives a tensor other
-// memory, as `x.data = y` does, the call has taken the wrong one, and is refused. The program's own
-// assignment after the call is harmless. Only the time tells the two apart: the gate has us look
-// before and after each callback.
+// memory or strides, as `x.data = y` and `x.t_()` do, the call has taken the wrong one, and is
+// refused. The program's own assignment after the call is harmless. Only the time tells the two
+// apart: the gate has us look before and after each callback.
+
+#include <c10/util/hash.h>
 
 #include "tensors.hpp"
 
@@ -32,8 +34,8 @@ class Borrowed {
 
   void require_same_memory() const {
     require(!was_replaced_,
-            "a tensor's data was replaced while an earlier callback ran: wait for that callback, "
-            "and then make the call");
+            "a tensor's data or strides were replaced while an earlier callback ran: wait for that "
+            "callback, and then make the call");
     for (const Loan& loan : loans_) {
       require(loan.storage.data() == loan.address,
               "a tensor's storage was resized before its collective's turn: wait for the callback "
@@ -42,7 +44,7 @@ class Borrowed {
   }
 
  private:
-  using Memory = std::tuple<const c10::StorageImpl*, int64_t, int64_t>;
+  using Memory = std::tuple<const c10::StorageImpl*, int64_t, int64_t, size_t>;
 
   struct Loan {
     at::TensorBase tensor;
@@ -51,10 +53,15 @@ class Borrowed {
     const void* address;
   };
 
-  // Follows no pointer of the tensor's, since another thread may be changing it.
+  // Another thread may be changing the tensor, so this looks at no storage.
   static Memory memory_of(const at::TensorBase& tensor) {
     const c10::TensorImpl& parts = *tensor.unsafeGetTensorImpl();
-    return {parts.unsafe_storage().unsafeGetStorageImpl(), parts.storage_offset(), parts.numel()};
+    size_t order = 0;
+    for (int64_t axis = 0; axis < parts.dim(); ++axis) {
+      if (parts.size(axis) > 1) order = c10::hash_combine(order, parts.stride(axis));
+    }
+    return {parts.unsafe_storage().unsafeGetStorageImpl(), parts.storage_offset(), parts.numel(),
+            order};
   }
 
   c10::SmallVector<Loan, 2> loans_;

@@ -37,38 +37,74 @@ void call_functional(const c10::OperatorHandle& handle, c10::DispatchKeySet keys
   handle.redispatchBoxed(keys & kAfterBackendSelect, stack);
 }
 
+// The storages whose latest handle has failed, for as long as they last.
+class Failures {
+ public:
+  static Failures& instance() {
+    static auto* only = new Failures;
+    return *only;
+  }
+
+  // Returns the one that it replaces. Either may be null.
+  std::exception_ptr exchange(const Tensor& tensor, const std::exception_ptr& failure) {
+    std::vector<std::exception_ptr> dropped;  // Their end takes the GIL.
+    const std::lock_guard lock(mutex_);
+    std::exception_ptr earlier;
+    std::erase_if(all_, [&](const auto& each) {
+      const bool is_own =
+          each.first._unsafe_get_target() == tensor.storage().unsafeGetStorageImpl();
+      if (is_own) earlier = each.second;
+      dropped.push_back(each.second);
+      return is_own || each.first.expired();
+    });
+    if (failure) all_.emplace_back(tensor.storage().getWeakStorageImpl(), failure);
+    return earlier;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<c10::weak_intrusive_ptr<c10::StorageImpl>, std::exception_ptr>> all_;
+};
+
+using ListedWorks = std::vector<c10::intrusive_ptr<ListedWork>>;
+
 struct Listing {
   const Tensor& tensor;
-  std::vector<c10::intrusive_ptr<ListedWork>> works;
+  const ListedWork* ended;
+  ListedWorks works;
 };
 
 thread_local Listing* listing = nullptr;
 
+// Ours, which stay registered, but for the one that has `ended`. Other back ends' are waited for.
+ListedWorks handles_of(const Tensor& tensor, const ListedWork* ended = nullptr) {
+  Listing own{tensor, ended, {}};
+  listing = &own;
+  const auto restore = c10::make_scope_exit([] { listing = nullptr; });
+  c10d::wait_tensor(tensor);
+  return std::move(own.works);
+}
+
 // PyTorch forgets a tensor's handles before it waits for them. If that wait raised, or ran a
-// signal's handler, the next would find none, and succeed. So ours stay until they have succeeded,
-// or until the program, which knows of their failure, has used the tensor for another call.
+// signal's handler, the next would find none, and succeed. So each of ours stays until it has
+// ended, and its failure until the tensor has another.
 Tensor wait_tensor_until_done(const Tensor& tensor) {
-  Listing own{tensor, {}};
-  {
-    listing = &own;
-    const auto restore = c10::make_scope_exit([] { listing = nullptr; });
-    c10d::wait_tensor(tensor);
-  }
-  for (const auto& work : own.works) {
-    if (work->has_raised_in_wait_tensor && work != own.works.back()) {
-      c10d::unregister_work(work);
-      continue;
-    }
+  const ListedWorks works = handles_of(tensor);
+  std::exception_ptr failure = Failures::instance().exchange(tensor, nullptr);
+  if (!works.empty()) failure = nullptr;
+  for (auto work = works.begin(); work != works.end() && !failure; ++work) {
     try {
-      work->wait_with(Signals::kHandled, kNoTimeout);
+      (*work)->wait_with(Signals::kHandled, kNoTimeout);
     } catch (const py::error_already_set&) {
       throw;
     } catch (...) {
-      work->has_raised_in_wait_tensor = true;
-      throw;
+      failure = std::current_exception();
+      handles_of(tensor, work->get());
     }
   }
-  return own.works.empty() ? tensor : c10d::wait_tensor(tensor);
+  if (!failure) return works.empty() ? tensor : c10d::wait_tensor(tensor);
+  Failures::instance().exchange(tensor, failure);
+  std::rethrow_exception(failure);
 }
 
 }  // namespace
@@ -79,6 +115,7 @@ TORCH_LIBRARY_IMPL(_c10d_functional, CPU, library) {
 
 bool ListedWork::wait(Milliseconds timeout) {
   if (!listing) return wait_with(Signals::kLeftPending, timeout);
+  if (this == listing->ended) return true;
   c10d::register_work(listing->tensor, listing->works.emplace_back(
                                            c10::intrusive_ptr<ListedWork>::reclaim_copy(this)));
   return true;

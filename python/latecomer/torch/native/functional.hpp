@@ -24,8 +24,6 @@ class ListedWork : public c10d::Work {
 
   bool wait(Milliseconds timeout) final;
   virtual bool wait_with(Signals signals, Milliseconds timeout) = 0;
-
-  std::atomic<bool> has_raised_in_wait_tensor = false;
 };
 
 }  // namespace lc::pytorch

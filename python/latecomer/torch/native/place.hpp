@@ -40,6 +40,7 @@ struct Origin {
   bool insists = false;             // Even if this rank has kept the order.
   bool passes = false;  // An earlier callback, so that its name may be another's on other ranks.
   Numbers numbers = Numbers::kUnknown;
+  bool follows_a_message = false;  // This rank has sent one since its last collective.
 };
 
 class Place {
@@ -54,6 +55,7 @@ class Place {
               origin.passes};
     words_[kReal] = origin.numbers == Numbers::kReal;
     words_[kComplex] = origin.numbers == Numbers::kComplex;
+    words_[kMessage] = origin.follows_a_message;
   }
 
   void set_kind(const std::string& kind) {
@@ -68,6 +70,7 @@ class Place {
   bool numbers_differ() const { return words_[kReal] && words_[kComplex]; }
   bool callbacks_differ() const { return differ_at(kAdded); }
   bool anyone_passes() const { return words_[kPasses] != 0; }
+  bool follows_a_message() const { return words_[kMessage] != 0; }
   bool differs() const {
     return (words_[kInsists] && differ_at(kName)) || (words_[kFollowsFailure] && differ_at(kAdded));
   }
@@ -82,12 +85,13 @@ class Place {
     kPasses = 6,
     kKind = 7,
     kReal = 9,
-    kComplex = 10
+    kComplex = 10,
+    kMessage = 11
   };
 
   bool differ_at(Word word) const { return words_[word] != -words_[word + 1]; }
 
-  std::array<int64_t, kComplex + 1> words_{};
+  std::array<int64_t, kMessage + 1> words_{};
 };
 
 // What may have taken this rank out of the text's order, in one group.

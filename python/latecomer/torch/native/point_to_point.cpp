@@ -22,7 +22,8 @@ using std::chrono::milliseconds;
 constexpr int kBarrierTag = 0x7a7ec0de;
 constexpr int kQuestionTag = kBarrierTag + 1;
 constexpr int kFirstUnsentTag = kBarrierTag + 2;  // Gloo shares the tags out among its devices.
-constexpr milliseconds kTimeToWake(500);          // For the wait that a last message has ended.
+constexpr int kFirstEchoTag = kBarrierTag + 0x100;
+constexpr milliseconds kTimeToWake(500);  // For the wait that a last message has ended.
 constexpr milliseconds kLookForLosses(25);
 constexpr milliseconds kTimeToAnswer(100);
 constexpr milliseconds kLongestStall(1000);  // Of a message that a lost rank has left on its way.
@@ -77,6 +78,14 @@ class PointToPoint::Transfer final : public ListedWork {
     if (const WorkPointer work = open_work()) work->abort();
   }
 
+  std::optional<int> partner() const { return partner_; }
+  void deliver_once_it_has_arrived() {
+    try {
+      if (await_end(kNoTimeout)) deliver();
+    } catch (const std::exception&) {  // That is for its own wait to tell.
+    }
+  }
+
   std::unique_ptr<Arrival> arrival;  // Of a receive.
 
  private:
@@ -90,7 +99,11 @@ class PointToPoint::Transfer final : public ListedWork {
     const WorkPointer work = open_work();
     if (!work) return true;
     if (!wait_unless_lost(*work, timeout == kNoTimeout ? timeout_ : timeout)) return false;
-    if (target_.defined()) source_ = work->sourceRank();
+    if (target_.defined()) {
+      source_ = work->sourceRank();
+    } else {
+      owner_->has_sent_ = true;
+    }
     {
       const std::lock_guard lock(mutex_);
       work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
@@ -125,12 +138,7 @@ class PointToPoint::Transfer final : public ListedWork {
       filled.add(receive->target_);
       due.push_back(receive.get());
     }
-    for (Transfer* receive : due | std::views::reverse) {
-      try {
-        if (receive->await_end(kNoTimeout)) receive->deliver();
-      } catch (const std::exception&) {  // That is for its own wait to tell.
-      }
-    }
+    for (Transfer* receive : due | std::views::reverse) receive->deliver_once_it_has_arrived();
   }
 
   bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
@@ -172,6 +180,7 @@ PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, int devices,
       obstacle_(std::move(obstacle)) {
   const Unobserved unobserved;
   const at::DisableRecordFunctionGuard unrecorded;
+  if (gloo_) echo_ = std::make_shared<Echo>(gloo_, devices, kFirstEchoTag);
   Tensors room{at::empty({1}, at::kByte)};
   for (int other = 1; gloo_ && other < gloo_->getSize(); ++other)
     answers_.push_back(gloo_->recvAnysource(room, kQuestionTag));
@@ -193,9 +202,15 @@ c10::intrusive_ptr<c10d::Backend> PointToPoint::gloo() {
   return gloo_;
 }
 
+std::shared_ptr<Echo> PointToPoint::echo() {
+  const std::lock_guard lock(mutex_);
+  return echo_;
+}
+
 void PointToPoint::close() {
   PythonObject store;  // Or a handle that the program keeps would keep its server.
   c10::intrusive_ptr<c10d::Backend> closing;
+  std::shared_ptr<Echo> echo;
   std::vector<WorkPointer> answers;
   std::map<int, Question> questions;
   std::map<int, Connection> connections;
@@ -203,6 +218,7 @@ void PointToPoint::close() {
   const std::lock_guard lock(mutex_);
   store_.swap(store);
   gloo_.swap(closing);
+  echo_.swap(echo);
   answers_.swap(answers);
   questions_.swap(questions);
   connections_.swap(connections);
@@ -225,6 +241,7 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
   header_of(messages[0]) = {static_cast<int32_t>(tensor.scalar_type()), gloo()->getRank(),
                             tensor.numel()};
   copy_values(tensor, body_of(messages[0], tensor));
+  has_sent_ = true;
   const at::DisableRecordFunctionGuard unrecorded;  // Gloo's record could outlive its profile.
   return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), to, messages[0], Tensor(),
                                        timeout, shared_from_this());
@@ -246,8 +263,7 @@ WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from,
   return transfer;
 }
 
-std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::receives_begun_by(
-    std::optional<int> rank) {
+std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::open_receives() {
   std::vector<c10::intrusive_ptr<Transfer>> open;
   std::unique_lock lock(mutex_);
   std::erase_if(receives_, [&](const auto& each) {
@@ -255,8 +271,27 @@ std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::receives_b
     return !work || work->isCompleted();
   });
   lock.unlock();
+  std::erase(open, nullptr);
+  return open;
+}
+
+void PointToPoint::deliver_all_that_was_sent() {
+  std::set<int> senders;
+  for (const auto& receive : open_receives()) {
+    if (receive->arrival->sender() != kNoSender) continue;
+    const std::optional<int> partner = receive->partner();
+    for (const int rank : partner ? std::vector{*partner} : connected_ranks()) senders.insert(rank);
+  }
+  if (const auto own = echo()) own->await_messages_from({senders.begin(), senders.end()});
+  for (const auto& receive : receives_begun_by(std::nullopt))
+    receive->deliver_once_it_has_arrived();
+}
+
+std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::receives_begun_by(
+    std::optional<int> rank) {
+  std::vector<c10::intrusive_ptr<Transfer>> open = open_receives();
   std::erase_if(open, [&](const auto& work) {
-    const int sender = work ? work->arrival->sender() : kNoSender;
+    const int sender = work->arrival->sender();
     return sender == kNoSender || sender != rank.value_or(sender);
   });
   return open;
@@ -286,38 +321,30 @@ std::optional<std::string> PointToPoint::loss_of(std::optional<int> rank) {
   if (const std::lock_guard lock(mutex_); partners.empty())
     return gloo_ ? std::optional<std::string>("all the other ranks have exited") : std::nullopt;
   using Loss = std::pair<std::string, std::vector<int>>;
+  const std::shared_ptr<Echo> own = echo();
+  const bool is_silent = rank && own && own->is_silent(*rank);
   std::optional<Loss> loss;
   {
     const py::gil_scoped_acquire gil;
-    loss = (*find_loss_)(partners).cast<std::optional<Loss>>();
+    loss = (*find_loss_)(partners, is_silent).cast<std::optional<Loss>>();
   }
   if (!loss || any_may_answer(loss->second)) return std::nullopt;
   return loss->first;
 }
 
-// Gloo sends only once the receiver's thread has said that it has room, so a send's end shows that
-// the rank can be reached, whatever its program is doing.
-PointToPoint::Question::Question(c10d::Backend& gloo, int rank) {
-  const Unobserved unobserved;
-  const at::DisableRecordFunctionGuard unrecorded;
-  Tensors message{at::zeros({1}, at::kByte)};
-  send = gloo.send(message, rank, kQuestionTag);
-  answer = std::async(std::launch::async, [this] { return send->wait(std::chrono::years(1)); });
-}
-
 bool PointToPoint::any_may_answer(const std::vector<int>& ranks) {
   const std::lock_guard lock(mutex_);
-  return gloo_ &&
-         std::ranges::count_if(ranks, [&](int rank) {
-           try {
-             const Question& question = questions_.try_emplace(rank, *gloo_, rank).first->second;
-             return question.answer.wait_for(milliseconds(0)) == std::future_status::ready
-                        ? question.answer.get()
-                        : std::chrono::steady_clock::now() < question.asked + kTimeToAnswer;
-           } catch (const std::exception&) {
-             return false;
-           }
-         }) > 0;
+  return gloo_ && std::ranges::count_if(ranks, [&](int rank) {
+                    try {
+                      const Question& question =
+                          questions_.try_emplace(rank, *gloo_, rank, kQuestionTag).first->second;
+                      return question.is_over() ? question.answer.get()
+                                                : std::chrono::steady_clock::now() <
+                                                      question.asked + kTimeToAnswer;
+                    } catch (const std::exception&) {
+                      return false;
+                    }
+                  }) > 0;
 }
 
 void PointToPoint::monitor_barrier(int size, std::chrono::milliseconds timeout,

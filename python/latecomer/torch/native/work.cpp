@@ -172,6 +172,8 @@ void Work::conclude() {
   }
   if (!collective_) return;
   gate_->require_same_places(place_, description_.origin);
+  if (const auto messages = place_.follows_a_message() ? description_.messages.lock() : nullptr)
+    messages->deliver_all_that_was_sent();
   collective_->put_outputs_in_place();
 }
 

@@ -6,6 +6,7 @@
 
 #include "collective.hpp"
 #include "functional.hpp"
+#include "point_to_point.hpp"
 
 namespace lc::pytorch {
 
@@ -23,6 +24,7 @@ class Work final : public ListedWork, public Turn {
     uint64_t number;    // A group's first is 1.
     Milliseconds timeout;
     Origin origin;
+    std::weak_ptr<PointToPoint> messages;
   };
 
   // Without a collective, it takes the place of one whose arguments were wrong.
