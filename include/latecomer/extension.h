@@ -22,8 +22,11 @@ LC_API int64_t lc_fortran_span(const void* view, int64_t span_bytes);
 
 /* Frees these communicators when the process exits. If its exit status is not 0, they are aborted
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run
- * while the program may still read library buffers. */
+ * while the program may still read library buffers. A status of 0 then becomes 1 if a recording is
+ * cut short, and no launcher of ours knows that. */
 LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
+/* Whether that is so already. The exit may then end other ranks, unless it has waited for them. */
+LC_API int lc_is_recording_cut(lc_comm* comm);
 
 /* Frees it on a thread, for which the process waits at its exit, under the same rule. */
 LC_API lc_status lc_comm_free_in_background(lc_comm* comm);

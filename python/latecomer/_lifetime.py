@@ -270,7 +270,9 @@ class Handle:
 
     def _is_needed(self, for_buffers: bool = True) -> bool:
         within_a_call = threading.get_ident() in list(self._users.values())  # As a signal's handler is.
-        return bool(within_a_call or self.results or (for_buffers and self.job.buffers and not self.job.keepers()))
+        # A cut recording fails the exit. mpirun would then kill ranks that still save results, so it must await them.
+        return bool(within_a_call or self.results or (for_buffers and not self.job.keepers() and (
+            self.job.buffers or self.use(lib.lc_is_recording_cut))))
 
     def _stop_staying(self) -> bool:
         with _hand_over:

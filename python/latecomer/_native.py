@@ -71,6 +71,7 @@ def _load() -> CDLL:
         "comm_free": [pointer],
         "comm_free_in_background": [pointer],
         "comms_free_at_exit": [pointer, c_size_t],
+        "is_recording_cut": [pointer],
         "comm_rank": [pointer],
         "comm_size": [pointer],
         "comm_id": [pointer],

@@ -19,6 +19,7 @@ namespace lc {
 namespace {
 
 std::atomic<bool> has_untold_loss = false;
+std::atomic<pid_t> process_with_unknown_loss = 0;
 
 bool write_all(int fd, std::string_view text) {
   while (!text.empty()) {
@@ -59,6 +60,8 @@ bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
 bool LogLosses::take_untold() { return has_untold_loss.exchange(false); }
 
+bool LogLosses::any_unknown_to_launcher() { return process_with_unknown_loss == ::getpid(); }
+
 std::string LogFolder::path_of(std::string_view file) const {
   return std::filesystem::path(named) / ours / file;
 }
@@ -76,7 +79,10 @@ class LogFile::Loss {
 
   void report(const char* reason) noexcept {
     if (reported_.exchange(true)) return;
-    if (!launchers_ || !write_all(launchers_.get(), "!")) has_untold_loss = true;
+    if (!launchers_ || !write_all(launchers_.get(), "!")) {
+      has_untold_loss = true;
+      process_with_unknown_loss = ::getpid();
+    }
     retry_on_bad_alloc([&] {
       print_to_stderr(
           fmt::format("latecomer: cannot write {}, which is cut short: {}\n", path_, reason));

@@ -21,6 +21,7 @@ class LogLosses {
   bool any() const;
   // In a rank: whether a file has been cut short since the last call, and no launcher knows of it.
   static bool take_untold();
+  static bool any_unknown_to_launcher();  // Likewise, but ever, in this very process.
 
  private:
   Fd file_;  // Empty until a rank writes to it.

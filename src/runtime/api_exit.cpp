@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/log_file.hpp"
 #include "latecomer/extension.h"
 #include "runtime/api_support.hpp"
 
@@ -28,6 +29,8 @@ void free_all(int exit_status, void* context) {
       if (thread.joinable()) thread.join();
     }
   });
+  // Every rank's program has ended by now. glibc goes on with the other handlers.
+  if (exit_status == 0 && lc::LogLosses::any_unknown_to_launcher()) std::exit(EXIT_FAILURE);
 }
 
 struct BackgroundFree {
@@ -54,6 +57,13 @@ lc_status lc_comm_free_in_background(lc_comm* comm) {
     if (::on_exit(await_free, free.get()) != 0) throw std::bad_alloc();
     free.release()->thread.start("lc-free", [comm] { lc_comm_free(comm); });
   });
+}
+
+int lc_is_recording_cut(lc_comm* comm) {
+  guarded(__func__, nullptr, [&] {
+    if (Trace* trace = unwrap(comm).process()->trace()) trace->flush();
+  });
+  return lc::LogLosses::any_unknown_to_launcher() ? 1 : 0;
 }
 
 lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count) {

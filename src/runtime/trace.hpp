@@ -51,6 +51,7 @@ class Trace {
   void note_other_bytes(uint64_t bytes);
   // Likewise, but a workload may take these for a halo.
   void note_sends(uint64_t sends, uint64_t bytes);
+  void flush() { file_->flush(); }
   void hurry(bool on) { file_->hurry(on); }
 
  private:

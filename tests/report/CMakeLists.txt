@@ -5,7 +5,7 @@ set_target_properties(last_free PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BI
 lc_program_tests(report trace_test.py Trace CutRecordings)
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(report trace_test.py StalledDisk)
-  lc_program_tests(report trace_test.py OpenBugs NEEDS numpy)
+  lc_program_tests(report trace_test.py CutInPython OpenBugs NEEDS numpy)
   set_property(TEST report.OpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()
 lc_program_tests(report browser_test.py Browser NEEDS selenium)

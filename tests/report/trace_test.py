@@ -226,16 +226,23 @@ class CutRecordings(ProgramTest):
 
 
 @unittest.skipUnless(os.geteuid() == 0, "needs root")
+class CutInPython(ProgramTest):
+    def test_a_recording_that_is_cut_short_gives_an_error_code_in_python(self):
+        for index, ending in enumerate(("pass", "comm.free()")):
+            (folder := self.scratch / str(index)).mkdir()
+            job = record_on_a_small_disk(folder, 4, "env", f"PYTHONPATH={BIN.parent}/python", sys.executable, "-B", "-c",
+                                         "import latecomer\ncomm = latecomer.init()\nfor _ in range(2000): comm.allreduce(1.0)"
+                                         f"\n{ending}; print('saved', comm._handle.stays)")
+            self.assertIn("cut short", job.stderr)
+            self.assertEqual((job.returncode, job.stdout), (1, f"saved {bool(index)}\n"))
+
+
+@unittest.skipUnless(os.geteuid() == 0, "needs root")
 class OpenBugs(ProgramTest):
     def promise_an_error_code(self, *program):
         job = record_on_a_small_disk(self.scratch, 4, *program)
         self.assertIn("cut short", job.stderr)
         promise(job.returncode != 0, "there was only a message")
-
-    @expected_to_fail
-    def test_a_recording_that_is_cut_short_gives_an_error_code_in_python(self):
-        self.promise_an_error_code("env", f"PYTHONPATH={BIN.parent}/python", sys.executable, "-B", "-c",
-                                   "import latecomer\ncomm = latecomer.init()\nfor _ in range(2000): comm.allreduce(1.0)")
 
     @expected_to_fail
     @unittest.skipUnless(SHIM.exists(), "needs Open MPI")
