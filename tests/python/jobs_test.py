@@ -380,10 +380,15 @@ class CtrlC(ProgramTest):
             self.assertEqual(output.count("sum 3"), 2, wait)
 
     def test_agree_after_a_call_that_was_interrupted_in_its_first_turn(self):
-        output = self.run_interrupted(
-            "comm = latecomer.init(); signal.signal(signal.SIGALRM, signal.default_int_handler); "
-            "import unittest; first = unittest.TestCase().assertRaises; "
-            "comm.rank or first(KeyboardInterrupt, lambda: (signal.setitimer(0, 0.05), comm.allreduce(1.0)))",
+        output = self.run_interrupted("""comm = latecomer.init()
+            def interrupt_its_start():
+                while not comm._handle.calls:
+                    time.sleep(0.001)
+                os.kill(os.getpid(), signal.SIGINT)
+            try:
+                comm.rank or (threading.Thread(target=interrupt_its_start).start(), comm.allreduce(1.0))
+            except KeyboardInterrupt:
+                pass""",
             "comm.agree()", "comm.agree(); print('agreed')", "print('sum', comm.allreduce(2.0))")
         self.assertRegex(output, "agreed")
 

@@ -69,11 +69,11 @@ class Collectives(ProgramTest):
 
     def test_an_older_message_does_not_overwrite_one_that_a_send_has_delivered(self):
         output = self.output_of(run_job(3, 1, *program("""
-            latest = torch.zeros(1)
+            latest, other = torch.zeros(1), dist.new_group()  # Its barrier delivers nothing.
             receives = [dist.irecv(latest, source) for source in (2, 1) if rank == 0]
             for sender in 2, 1:
                 rank == sender and dist.send(torch.tensor([10.0 / rank]), 0)
-                dist.barrier(), time.sleep(0.1)
+                dist.barrier(other), time.sleep(0.1)
             if rank < 2:
                 dist.recv(torch.ones(1), 0) if rank else dist.send(torch.ones(1), 1)
             for work in receives:
