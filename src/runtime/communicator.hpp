@@ -48,6 +48,8 @@ class Communicator {
 
   // Throws LC_ERR_ARGUMENT if another communicator's use of its buffers rules `request` out.
   void check_buffers(const Request& request) const;
+  // The rank is reading the input of its next call, so the deadline does not find it absent.
+  void note_call_in_preparation();
   // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
   // goes wrong fails the communicator, and so ends the request.

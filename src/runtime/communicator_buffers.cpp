@@ -21,6 +21,11 @@ void Communicator::check_buffers(const Request& request) const {
           "first");
 }
 
+void Communicator::note_call_in_preparation() {
+  const std::lock_guard lock(mutex_);
+  stager_.note_held_back(queue_.size() - unposted_ + 1);
+}
+
 void Communicator::take_buffers(Request& request) {
   request.reads_earlier_output = buffer_table::uses_of_inputs(request, this).own.written;
   request.overwrites_earlier = static_cast<bool>(buffer_table::uses_of_outputs(request, this).own);
@@ -47,7 +52,7 @@ void Communicator::protect_unread_input(Request& request) noexcept {
       input_guard_.guard(request, group_->members.size());
     }
     buffer_table::add_inputs(request);
-  } catch (const std::bad_alloc& error) {
+  } catch (const std::exception& error) {
     abort(error);  // Nothing more is posted.
   }
 }

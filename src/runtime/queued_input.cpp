@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "protocol/plan/planner.hpp"
 #include "runtime/buffer_table.hpp"
+#include "runtime/communicator.hpp"
 
 namespace lc::runtime {
 
@@ -17,15 +18,29 @@ ByteView part_of_input(const Request& request, protocol::ElementRange elements) 
   return request.input().subspan((part.first - request.given.first) * size, part.count * size);
 }
 
+bool has_failed(const Request& request) { return request.comm->group().memory->ledger().frozen(); }
+
+void require_health(const Request& request) {
+  if (has_failed(request)) throw Error(LC_ERR_FAILED, "the communicator has failed");
+}
+
+void for_each_piece(ByteView bytes, auto visit) {
+  for (uint64_t done = 0; done < bytes.size(); done += kInputPieceBytes)
+    visit(bytes.subspan(done, std::min(kInputPieceBytes, bytes.size() - done)));
+}
+
 }  // namespace
 
 void keep_input(Request& request) {
   std::vector<std::byte>& kept = request.kept_input;
   const auto keep = [&](ByteView bytes) {
-    kept.insert(kept.end(), bytes.begin(), bytes.end());
+    for_each_piece(bytes, [&](ByteView piece) {
+      require_health(request);
+      kept.insert(kept.end(), piece.begin(), piece.end());
+    });
     return kept.data() + kept.size() - bytes.size();
   };
-  uint64_t sent_bytes = 0;
+  uint64_t sent_bytes = request.in ? request.input().size() : 0;
   for (const lc_tagged_send& send : request.sends) sent_bytes += send.bytes;
   kept.reserve(sent_bytes);  // So that no block moves once it is kept.
   for (lc_tagged_send& send : request.sends)
@@ -37,9 +52,10 @@ void InputGuard::guard(Request& request, uint32_t ranks) {
   PartsByWriter unwritten;
   Fifo<GuardedPart>& parts = request.guarded_parts;
   const auto add = [&](ByteView bytes, uint64_t writer) {
-    if (bytes.empty()) return;
-    if (writer != 0) unwritten.insert({writer, {&request, parts.size()}});
-    parts.push({bytes, writer == 0 ? checksum_of(bytes) : kNoChecksum});
+    for_each_piece(bytes, [&](ByteView piece) {
+      if (writer != 0) unwritten.insert({writer, {&request, parts.size()}});
+      parts.push({piece, writer == 0 && !has_failed(request) ? checksum_of(piece) : kNoChecksum});
+    });
   };
   const auto cut_and_add = [&](ByteView bytes) {
     if (!request.reads_earlier_output) return add(bytes, 0);
@@ -63,8 +79,9 @@ void InputGuard::guard(Request& request, uint32_t ranks) {
 
 void InputGuard::note_delivered(uint64_t call) {
   while (const auto written = unwritten_.extract(call)) {
-    GuardedPart& part = written.mapped().request->guarded_parts[written.mapped().index];
-    part.checksum = checksum_of(part.bytes);
+    const auto [request, index] = written.mapped();
+    GuardedPart& part = request->guarded_parts[index];
+    if (!has_failed(*request)) part.checksum = checksum_of(part.bytes);
   }
 }
 
@@ -77,6 +94,7 @@ ByteView next_input(Request& request, const protocol::Operation& operation) {
     keep_input(request);
   }
   for (ByteView rest = request.kept_input; !rest.empty();) {
+    require_health(request);
     const GuardedPart part = request.guarded_parts.pop();
     if (checksum_of(rest.first(part.bytes.size())) != part.checksum) {
       throw Error(LC_ERR_ARGUMENT,

@@ -12,7 +12,10 @@
 
 namespace lc::runtime {
 
-// Has `request` read a copy of its whole input from now on.
+// An input of any size is read in pieces, and left off once the communicator has failed.
+inline constexpr uint64_t kInputPieceBytes = 4 * kMiB;
+
+// Has `request` read a copy of its whole input from now on. Throws if the communicator fails.
 void keep_input(Request& request);
 
 // For one communicator.

@@ -18,8 +18,9 @@ class Stages {
  public:
   virtual ~Stages() = default;
 
-  // The program's input, which lasts only for this call.
-  virtual void take_input(ByteView input) = 0;
+  // `bytes` of the program's input from `first` on, in order, and at least once. It lasts only for
+  // this call. The rest is left out if the communicator fails.
+  virtual void take_input(ByteView input, uint64_t first, uint64_t bytes) = 0;
   // Sets the request's call and its buffers or lists. Returns whether that is the last stage.
   virtual bool fill_in_next(Request& request) = 0;
   // The last stage has given its output.
@@ -34,7 +35,7 @@ class Stages {
 
 // The input is taken at once, unless an earlier request has yet to write it. Throws LC_ERR_ARGUMENT
 // as Communicator::check_buffers does.
-void give_stages(Request& request, const Communicator& comm, std::unique_ptr<Stages> stages,
+void give_stages(Request& request, Communicator& comm, std::unique_ptr<Stages> stages,
                  ByteView input);
 void begin_next_stage(Request& request);
 

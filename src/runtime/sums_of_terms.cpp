@@ -25,10 +25,12 @@ class SumsOfTerms : public Stages {
                               type_);
   }
 
-  void take_input(ByteView terms) override {
-    for (size_t i = 0; i < sums_.size(); ++i) {
-      const size_t bytes = terms.size() / sums_.size();
-      sum::add_terms(type_, terms.subspan(i * bytes, bytes), sums_[i]);
+  void take_input(ByteView terms, uint64_t first, uint64_t bytes) override {
+    for (const uint64_t end = first + bytes; first < end;) {
+      const uint64_t each = terms.size() / sums_.size();
+      const uint64_t some = std::min(end - first, each - first % each);
+      sum::add_terms(type_, terms.subspan(first, some), sums_[first / each]);
+      first += some;
     }
   }
 
@@ -51,7 +53,7 @@ class SumsOfTerms : public Stages {
 
 }  // namespace
 
-void prepare_sum_terms(Request& request, const Communicator& comm, const TermArguments& arguments) {
+void prepare_sum_terms(Request& request, Communicator& comm, const TermArguments& arguments) {
   constexpr uint64_t kMostSums = uint64_t{1} << 32;
   constexpr uint64_t kMostTerms = uint64_t{1} << 53;
   const auto [terms, term_count, sums, sum_count, type] = arguments;

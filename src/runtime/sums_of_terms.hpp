@@ -14,6 +14,6 @@ struct TermArguments {
 };
 
 // Throws LC_ERR_ARGUMENT.
-void prepare_sum_terms(Request& request, const Communicator& comm, const TermArguments& arguments);
+void prepare_sum_terms(Request& request, Communicator& comm, const TermArguments& arguments);
 
 }  // namespace lc::runtime

@@ -59,13 +59,11 @@ class CheckpointCall : public Stages {
     if (store_->user == &request_) store_->user = nullptr;
   }
 
-  // It may be a part that has been restored.
-  void take_input(ByteView input) override {
-    if (purpose_ == Purpose::kSave) {
-      own_ = room_for({.bytes = input.size()});
-      std::ranges::copy(input, own_.data.get());
-    }
-    store_->restored.reset();
+  void take_input(ByteView input, uint64_t first, uint64_t bytes) override {
+    if (first == 0) own_ = room_for({.bytes = input.size()});
+    std::ranges::copy(input.subspan(first, bytes), own_.data.get() + first);
+    // Not before, since the input may be a part that has been restored.
+    if (first + bytes == input.size()) store_->restored.reset();
   }
 
   bool fill_in_next(Request& request) override {
@@ -265,14 +263,14 @@ class CheckpointCall : public Stages {
   uint64_t moved_bytes_ = 0;
 };
 
-void prepare_call(Purpose purpose, Request& request, const Communicator& comm, ByteView input) {
+void prepare_call(Purpose purpose, Request& request, Communicator& comm, ByteView input) {
   request.call = protocol::call_for(purpose, {});
   give_stages(request, comm, std::make_unique<CheckpointCall>(purpose, comm, request), input);
 }
 
 }  // namespace
 
-void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes) {
+void prepare_save(Request& request, Communicator& comm, const void* data, uint64_t bytes) {
   require(bytes < kMostBytes, "the part is too large");
   require_buffer(data, bytes, "the part to save");
   // Its loss would leave the others with an older checkpoint, and no sign of this one.
@@ -282,7 +280,7 @@ void prepare_save(Request& request, const Communicator& comm, const void* data, 
   prepare_call(Purpose::kSave, request, comm, {static_cast<const std::byte*>(data), bytes});
 }
 
-void prepare_restore(Request& request, const Communicator& comm) {
+void prepare_restore(Request& request, Communicator& comm) {
   prepare_call(Purpose::kRestore, request, comm, {});
 }
 

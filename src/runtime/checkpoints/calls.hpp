@@ -5,8 +5,8 @@
 namespace lc::runtime::checkpoints {
 
 // All throw LC_ERR_ARGUMENT.
-void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes);
-void prepare_restore(Request& request, const Communicator& comm);
+void prepare_save(Request& request, Communicator& comm, const void* data, uint64_t bytes);
+void prepare_restore(Request& request, Communicator& comm);
 lc_checkpoint restored_to(const Communicator& comm);
 
 // Throws the error of a restore on `comm` that has ended, and whose request is still open.
