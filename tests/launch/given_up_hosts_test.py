@@ -14,6 +14,7 @@ from programs import LATECOMER
 LINES = 300_000
 PRINTS = f"seq {LINES}; echo warned >&2"
 PRINTED = "".join(f"{number}\n" for number in range(1, LINES + 1))
+MOST_BYTES_OF_RUNNING_RANKS = 256 << 20
 AWAIT_GO = ": >up$RANK; until [ -e go ]; do sleep 0.05; done; "
 
 
@@ -58,6 +59,61 @@ class GivenUpBySsh(Scene, SshCluster):
         self.assertEqual(finished.stdout, "done\n")
         wait_until(lambda: "[1] done\n" in [file.read_text() for file in self.saved_files()], "the file")
         self.assertEqual(self.read_saved(finished.stderr)[0], "[1] done\n")
+
+    def test_it_keeps_more_than_the_pipes_hold_also_while_its_ranks_run_on(self):
+        job, _ = self.begin(AWAIT_GO + f"[ $RANK = 0 ] && exit 7; {PRINTS}; exec sleep 600", "--label", "none", "--grace", 1)
+        self.cut_off("b")
+        (self.scratch / "go").touch()
+        errors = self.finish(job).stderr
+        wait_until(self.saved_files, "a file")
+        wait_until(lambda: self.read_saved(errors) == [PRINTED, "warned\n"], "the output", 20)
+
+    def test_beyond_a_limit_it_lets_ranks_wait_but_keeps_the_last_words_of_those_that_end(self):
+        floods = f"yes $(printf %01023d 0) | head -c {MOST_BYTES_OF_RUNNING_RANKS + (1 << 20)}"
+        job, _ = self.begin(AWAIT_GO + f"[ $RANK = 0 ] && exit 7; {floods}; echo last >&2", "--label", "none", "--grace", 1)
+        self.cut_off("b")
+        (self.scratch / "go").touch()
+        self.finish(job)
+        wait_until(lambda: sum(file.stat().st_size for file in self.saved_files()) >= MOST_BYTES_OF_RUNNING_RANKS, "the file")
+        os.kill(next(pid for pid, name in self.processes_on("b").items() if name == "head"), signal.SIGTERM)
+        wait_until(lambda: "last" in "".join(file.read_text() for file in self.scratch.glob("*.stderr")), "the last line")
+
+    def test_other_users_cannot_learn_the_names_and_a_file_stays_while_it_may_be_needed(self):
+        job, daemon = self.begin(AWAIT_GO + "echo out; echo error >&2; until [ -e end ]; do sleep 0.05; done", "--label", "none")
+        sockets = Path(f"/proc/{daemon}/net/unix").read_text()
+        job.send_signal(signal.SIGSTOP)
+        (self.scratch / "go").touch()
+        wait_until(lambda: len(self.saved_files()) == 4, "both hosts' files")
+        numbers = {int(file.stem.split("-")[1], 16) for file in self.saved_files()}
+        self.assertEqual(len(numbers), 4)
+        self.assertEqual([number for number in numbers if str(number) in sockets], [])
+        job.send_signal(signal.SIGCONT)
+        wait_until(lambda: [file.stat().st_size for file in self.saved_files()] == [0] * 4, "the files to be emptied")
+        (self.scratch / "end").touch()
+        self.assertEqual(self.output_of(self.finish(job)), "out\n" * 2)
+        self.assertEqual(self.saved_files(), [])
+
+    def test_output_moves_to_the_hosts_own_folder_if_the_disk_is_full(self):
+        for folder in ("small", "local"):
+            (self.scratch / folder).mkdir()
+        (self.scratch / "shell").write_text(
+            f"exec ssh $1 'mount -t tmpfs -o size=256k none {self.scratch}/small && TMPDIR={self.scratch}/local exec sh'")
+        job = self.start_job("--hosts", "a,b", "--remote-shell", "sh ../shell", "--label", "none", "--grace", 1, "--", "sh", "-c",
+                             f"cd ..; {AWAIT_GO} [ $RANK = 0 ] && exit 7; {PRINTS}", cwd=self.scratch / "small")
+        self.await_ranks()
+        self.cut_off("b")
+        (self.scratch / "go").touch()
+        name = re.search(rf"small/(\S+\.stdout) .* in its {self.scratch}/local, if", self.finish(job).stderr)[1]
+        file = self.scratch / "local" / name
+        wait_until(lambda: file.exists() and file.read_text() == PRINTED, "the output")
+
+    def test_one_whose_launcher_is_stopped_keeps_what_its_ranks_have_printed_since(self):
+        job, daemon = self.begin(AWAIT_GO + "[ $RANK = 0 ] && exit 7; echo since; : >printed; exec sleep 600", "--grace", 1)
+        for pid in self.daemon_and_launcher_on("b")[::-1]:
+            os.kill(pid, signal.SIGSTOP)
+        (self.scratch / "go").touch()
+        wait_until((self.scratch / "printed").exists, "the rank's output")
+        self.assertEqual(self.resume_after(job, daemon)[0], "[1] since\n")
 
     def test_one_whose_ranks_are_then_killed_keeps_what_they_had_printed(self):
         job, daemon = self.begin(AWAIT_GO + "[ $RANK = 0 ] && exit 7; printf half; : >printed; exec sleep 600", "--grace", 1)

@@ -106,9 +106,12 @@ class Daemon {
   // Of the head. Output must outlast us, and ranks must not wait for a reader while they save.
   void provide_for_absence(Time now) {
     const bool is_for_good = !redials_;
-    const bool may_be_last = is_ending_ || !launcher_.runs();
-    if (is_for_good || (may_be_last && now - heard_at_ >= kUnheardAfter)) {
-      for (HeldOutput& output : outputs_) output.save(/*may_drop=*/is_for_good);
+    const bool may_be_last = is_ending_ || !launcher_.has_ranks_left();
+    for (HeldOutput& output : outputs_) {
+      if (is_for_good || now - heard_at_ >= kUnheardAfter) {
+        output.save(may_be_last ? UINT64_MAX : HeldOutput::kMostBytesOfRunningRanks,
+                    /*may_drop=*/is_for_good);
+      }
     }
     is_over_ |= is_for_good && (!launcher_.runs() || (kills_ranks_ && launcher_.is_stopped()));
   }
@@ -141,6 +144,7 @@ class Daemon {
   void pulse(Time now) {
     if (head_.is_open() && head_.out().flush()) send_pulse();
     if (now - heard_at_ >= kUnheardAfter) hearsay_.tell_peers(name_);
+    for (HeldOutput& output : outputs_) output.flush();
     if (!has_launched_ || launcher_.runs()) return;
     for (int count = 0; count < kMostHearsay; ++count) {
       const std::optional<HeardOf> news = hearsay_.take(address_);
@@ -160,8 +164,15 @@ class Daemon {
     guard_ = bootstrap::KeptPort(Fd(::dup(port_.get())));
     guard_.stop_listening();
     address_ = {ip, net::local_endpoint(port_.get()).port};
-    saved_output_ = saved_output_stem(site.folder, name_);
-    head_.send(Ready{address_, saved_output_, slurm_step()});
+    head_.send(Ready{address_, place_outputs(site.folder), slurm_step()});
+  }
+
+  std::string place_outputs(const std::string& working_folder) {
+    const std::vector<std::string> folders = folders_for_output(working_folder);
+    return fmt::format(
+        "{} and {}{}", outputs_[STDOUT_FILENO].place_in(folders, ".stdout"),
+        outputs_[STDERR_FILENO].place_in(folders, ".stderr"),
+        folders.size() > 1 ? fmt::format(" (or in its {}, if that disk is full)", folders[1]) : "");
   }
 
   void handle(const Start& start) {
@@ -178,8 +189,8 @@ class Daemon {
     for (const Fd& stream : streams) watcher_.watch(stream.get());
     watcher_.watch(launcher_.reports_fd());
     input_ = Sink(STDIN_FILENO, std::move(streams[STDIN_FILENO]));
-    outputs_[STDOUT_FILENO] = {std::move(streams[STDOUT_FILENO]), saved_output_ + kStdoutEnding};
-    outputs_[STDERR_FILENO] = {std::move(streams[STDERR_FILENO]), saved_output_ + kStderrEnding};
+    for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
+      outputs_[stream].read_from(std::move(streams[stream]));
   }
 
   void handle(const Rendezvous& rendezvous) { launcher_.move_rendezvous(rendezvous.address); }
@@ -253,7 +264,6 @@ class Daemon {
   Time signals_due_by_{0};  // At the ranks.
   Time input_ends_at_ = kNever;
   std::array<HeldOutput, 3> outputs_;  // By stream.
-  std::string saved_output_;           // The stem of their files.
 };
 
 std::optional<uint64_t> take_name(const char* variable) {

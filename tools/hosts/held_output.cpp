@@ -2,17 +2,31 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/sendfile.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "bootstrap/rejoin_host.hpp"
 #include "hosts/channel.hpp"
 
 namespace lc::hosts {
 
-HeldOutput::HeldOutput(Fd pipe, std::string path)
-    : pipe_(without_blocking(std::move(pipe))), path_(std::move(path)) {}
+HeldOutput::~HeldOutput() {
+  if (file_ && file_bytes_ == 0) ::unlink(path_.c_str());
+  flush();
+}
+
+std::string HeldOutput::place_in(std::span<const std::string> folders, std::string_view ending) {
+  const uint64_t id = bootstrap::random_id();
+  for (const std::string& folder : folders)
+    next_paths_.push_back(fmt::format("{}/latecomer-{:016x}{}", folder, id, ending));
+  return next_paths_.front();
+}
+
+void HeldOutput::read_from(Fd pipe) { pipe_ = without_blocking(std::move(pipe)); }
 
 std::optional<std::string> HeldOutput::poll_bytes() {
   if (in_flight_bytes_ != 0) return std::nullopt;
@@ -42,14 +56,14 @@ void HeldOutput::forget(uint64_t bytes) {
   const uint64_t of_the_file = std::min(bytes, file_bytes_ - confirmed_bytes_);
   confirmed_bytes_ += of_the_file;
   memory_.erase(0, bytes - of_the_file);
-  if (!file_ || confirmed_bytes_ < file_bytes_) return;
-  file_ = Fd();
-  ::unlink(path_.c_str());
+  if (file_bytes_ == 0 || confirmed_bytes_ < file_bytes_ || ::ftruncate(file_.get(), 0) != 0)
+    return;
   confirmed_bytes_ = file_bytes_ = 0;
 }
 
-void HeldOutput::save(bool may_drop) {
+void HeldOutput::save(uint64_t most_bytes, bool may_drop) {
   do {
+    if (file_bytes_ >= most_bytes) return;
     // A file that has missed something gets no more, so that it has no gap.
     if (has_dropped_ || !move_memory_to_file()) {
       if (!may_drop) return;
@@ -59,24 +73,49 @@ void HeldOutput::save(bool may_drop) {
   } while (!memory_.empty());
 }
 
+void HeldOutput::flush() {
+  if (!std::exchange(is_flushed_, true)) ::fdatasync(file_.get());
+}
+
 bool HeldOutput::move_memory_to_file() {
-  if (!memory_.empty() && !file_)
-    file_ = Fd(::open(path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0600));
   while (!memory_.empty()) {
-    const ssize_t count = ::write(file_.get(), memory_.data(), memory_.size());
-    if (count <= 0) return false;
+    const ssize_t count =
+        ::pwrite(file_.get(), memory_.data(), memory_.size(), static_cast<off_t>(file_bytes_));
+    if (count <= 0 && !move_file()) return false;
+    if (count <= 0) continue;
     file_bytes_ += count;
     memory_.erase(0, count);
+    is_flushed_ = false;
   }
   return true;
 }
 
+// Whole, so that the output is in one place.
+bool HeldOutput::move_file() {
+  while (!next_paths_.empty()) {
+    const std::string path = std::move(next_paths_.front());
+    next_paths_.pop_front();
+    Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file) continue;
+    off_t copied = 0;
+    while (::sendfile(file.get(), file_.get(), &copied, file_bytes_ - copied) > 0) continue;
+    if (std::cmp_less(copied, file_bytes_)) {
+      ::unlink(path.c_str());
+      continue;
+    }
+    if (file_) ::unlink(path_.c_str());
+    file_ = std::move(file);
+    path_ = path;
+    return true;
+  }
+  return false;
+}
+
 // The working folder is where a user can still look once a batch job has given its hosts back.
-std::string saved_output_stem(const std::string& working_folder, uint64_t daemon) {
-  const bool is_writable = ::access(working_folder.c_str(), W_OK) == 0;
-  return fmt::format("{}/latecomer-{:016x}",
-                     is_writable ? working_folder : environment_value("TMPDIR").value_or("/tmp"),
-                     daemon);
+std::vector<std::string> folders_for_output(const std::string& working_folder) {
+  const std::string local = environment_value("TMPDIR").value_or("/tmp");
+  if (::access(working_folder.c_str(), W_OK) != 0 || working_folder == local) return {local};
+  return {working_folder, local};
 }
 
 }  // namespace lc::hosts

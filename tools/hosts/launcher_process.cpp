@@ -70,6 +70,7 @@ std::array<Fd, 3> LauncherProcess::start(const launch::Options& options) {
   pid_ = child;
   has_ranks_ = false;
   has_formed_ = false;
+  ranks_left_ = options.ranks;
   is_replacement_ = options.replacement;
   if (is_replacement_) kept_signals_.clear();
   reports_ = without_blocking(std::move(reports.ours));
@@ -100,9 +101,10 @@ void LauncherProcess::tell_of_a_lost_node() {
 }
 
 void LauncherProcess::kill_ranks() {
-  if (runs() && has_ranks_ && !is_stopped_)
-    return launch::Signals::send(pid_, SIGKILL, launch::Route::kHead);
-  signal(SIGKILL, launch::Route::kHead);
+  if (!runs() || !has_ranks_) return signal(SIGKILL, launch::Route::kHead);
+  launch::Signals::send(pid_, SIGKILL, launch::Route::kHead);
+  ::kill(pid_, SIGCONT);
+  is_stopped_ = false;
 }
 
 void LauncherProcess::signal(int number, launch::Route route) {
@@ -121,6 +123,9 @@ std::optional<launch::Report> LauncherProcess::take_report() {
   if (!report) return std::nullopt;
   has_formed_ |= std::holds_alternative<launch::Formed>(*report);
   has_ranks_ |= std::holds_alternative<launch::Started>(*report);
+  if (std::holds_alternative<launch::Finished>(*report) ||
+      std::holds_alternative<launch::Failed>(*report))
+    --ranks_left_;
   for (const auto& [number, route] : std::exchange(kept_signals_, {})) signal(number, route);
   return report;
 }

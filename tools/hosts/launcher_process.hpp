@@ -22,12 +22,13 @@ class LauncherProcess {
   std::array<Fd, 3> start(const launch::Options& options);
   // Until then, closing our end does not end its input.
   void let_input_end() { input_.release(); }
-  // Unlike after SIGKILL, it passes on the output that it holds.
+  // Unlike after SIGKILL, it passes on the output that it holds. It is resumed for that.
   void kill_ranks();
   bool runs() const { return pid_ != 0; }
   bool is_stopped() const { return is_stopped_; }
   // By the reports that have been taken.
   bool has_formed() const { return has_formed_; }
+  bool has_ranks_left() const { return runs() && ranks_left_ > 0; }
 
   void move_rendezvous(net::Endpoint address) { news_->rendezvous = address; }
   void tell_of_a_lost_node();
@@ -56,6 +57,7 @@ class LauncherProcess {
   bool is_replacement_ = false;
   bool has_ranks_ = false;
   bool has_formed_ = false;
+  int64_t ranks_left_ = 0;
   std::set<std::pair<int, launch::Route>> kept_signals_;
 };
 

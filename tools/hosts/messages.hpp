@@ -26,7 +26,7 @@ struct Hello {
 // The answer to a Site.
 struct Ready {
   net::Endpoint rendezvous;  // Where it would be, if this host were node 0.
-  std::string saved_output;  // The stem of its files: see held_output.hpp.
+  std::string saved_output;  // Names its files, in words: see held_output.hpp.
   std::string slurm_step;    // As JOB.STEP. It means something only if we have started that.
 
   auto fields() { return std::tie(rendezvous.ip, rendezvous.port, saved_output, slurm_step); }

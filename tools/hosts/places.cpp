@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "hosts/held_output.hpp"
 #include "hosts/redial.hpp"
 #include "launch/signal_merger.hpp"
 
@@ -169,8 +168,8 @@ void Places::lose(Machine& machine, const std::string& what) {
 
 void Places::give_up(Machine& machine, Goodbye::Reason reason) {
   if (machine.runs() || machine.state == kOusted) {
-    say_(fmt::format("if {0} has more output, it saves that as {1}{2} and {1}{3}", machine.name,
-                     machine.saved_output, kStdoutEnding, kStderrEnding));
+    say_(fmt::format("if {0} has more output, it saves that as {1}", machine.name,
+                     machine.saved_output));
   }
   dismiss(machine, reason);
 }

@@ -226,7 +226,7 @@ class Launcher {
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     survey_.handle_timers(now);
     shutdown_.handle_timers(now);
-    advance_restarts(now);
+    if (!Signals::is_one_on_its_way()) advance_restarts(now);  // Our place may have been lost.
     if (const std::optional<MissedRanks> missed = rejoin_.take_missed()) kill_frozen(*missed, now);
   }
 

@@ -11,7 +11,10 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  if (signal.number == SIGKILL) return begin(now);
+  if (signal.number == SIGKILL) {
+    signal_together(reaper_.processes(), SIGKILL);  // Before `begin` resumes any.
+    return begin(now);
+  }
   merger_.handle(signal.number, signal.route, now);
   if (signal.route >= Route::kGroup) return;
   lost_output_.handle_signal(reaper_.processes(), signal.number);

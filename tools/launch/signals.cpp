@@ -17,6 +17,11 @@ void Signals::send(pid_t pid, int number, Route route) {
   ::sigqueue(pid, SIGRTMIN, {.sival_int = static_cast<int>(encode(number, route))});
 }
 
+bool Signals::is_one_on_its_way() {
+  sigset_t pending;
+  return ::sigpending(&pending) == 0 && sigismember(&pending, SIGRTMIN) == 1;
+}
+
 Signals::Signals() : caught_(signal_set(kRanksSignals)) {
   sigaddset(&caught_, SIGCHLD);
   // A shell starts background jobs with SIGINT ignored, and ranks would inherit that. But nohup

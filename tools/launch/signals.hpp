@@ -37,6 +37,8 @@ class Signals {
   }
   // To a process that has Signals. Unlike with kill(2), two are never merged.
   static void send(pid_t pid, int number, Route route);
+  // Whether one of those has yet to be taken.
+  static bool is_one_on_its_way();
 
   Signals();
   ~Signals() { release(); }
