@@ -37,9 +37,10 @@ struct Join {
   // If a Vigil of another member with this `pid_space` is to report its stop. Otherwise zero.
   uint64_t pid_space = 0;
   int32_t pid = 0;
+  uint64_t spelling = 0;  // Of the rendezvous's address, as a hash.
 
   auto fields() {
-    return std::tie(member, members, ranks, nodes, port, name, caller, pid_space, pid);
+    return std::tie(member, members, ranks, nodes, port, name, caller, pid_space, pid, spelling);
   }
 };
 
@@ -74,10 +75,11 @@ struct Welcome {
   net::JobKey tree_key{};
   std::vector<NodeRun> nodes;  // Of the whole job.
   uint32_t round_trip_ms = 0;  // The longest between the host and a member.
+  uint64_t spelling = 0;       // That of the host's Join.
 
   auto fields() {
     return std::tie(first_rank, first_node, route_ip, parent.ip, parent.port, tree_key, nodes,
-                    round_trip_ms);
+                    round_trip_ms, spelling);
   }
 };
 

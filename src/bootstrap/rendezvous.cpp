@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/checksum.hpp"
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -190,8 +191,14 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
 }  // namespace
 
 Join join_of(const Rendezvous& rendezvous) {
-  return {rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes, 0,
-          rendezvous.name};
+  const std::string address =
+      fmt::format("{}:{}", rendezvous.address.host, rendezvous.address.port);
+  return {.member = rendezvous.member,
+          .members = rendezvous.members,
+          .ranks = rendezvous.ranks,
+          .nodes = rendezvous.nodes,
+          .name = rendezvous.name,
+          .spelling = checksum_of(std::as_bytes(std::span(address)))};
 }
 
 KeptPort take_hosts_port(const Rendezvous& rendezvous) {

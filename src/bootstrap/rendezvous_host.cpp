@@ -198,7 +198,7 @@ void RendezvousHost::fail(const std::string& reason, Duration linger) {
 std::vector<Welcome> RendezvousHost::number_ranks(std::span<const Join> joins) {
   std::vector<Welcome> welcomes;
   std::vector<NodeRun> runs;
-  Welcome next;
+  Welcome next{.spelling = joins.front().spelling};
   for (const Join& join : joins) {
     welcomes.push_back(next);
     next.first_rank += join.ranks;

@@ -20,11 +20,13 @@ namespace {
 using Path = std::filesystem::path;
 
 [[noreturn]] void refuse(const std::string& reason) {
-  throw Error(LC_ERR_STARTUP,
-              fmt::format("this job needs a secret to keep others out, but {}. To do without the "
-                          "file, run `openssl rand -hex 32` once, and set LATECOMER_SECRET to that "
-                          "on every machine",
-                          reason));
+  throw Error(
+      LC_ERR_STARTUP,
+      fmt::format("this job needs a secret to keep others out, but {}. Let XDG_STATE_HOME "
+                  "name a folder that all machines share. Or run `openssl rand -hex 32` once, and "
+                  "set LATECOMER_SECRET to that on every machine, but not before srun or sbatch, "
+                  "which send variables in the clear",
+                  reason));
 }
 
 [[noreturn]] void refuse_for(int error, const char* action, const Path& path) {
@@ -39,6 +41,15 @@ Path secret_path() {
     return Path(*error_file).parent_path().parent_path() / "latecomer-secret";
   }
   return state_folder() / "secret";
+}
+
+void make_private_folders(const Path& path) {
+  Path folder;
+  for (const Path& part : path) {
+    folder /= part;
+    if (::access(folder.c_str(), F_OK) == 0) continue;
+    if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) refuse_for(errno, "made", folder);
+  }
 }
 
 // The file gets its name only once it is whole. Of several who try at once, one succeeds and the
@@ -81,7 +92,10 @@ std::string read_secret_file(const Path& path) {
 
 std::string shared_secret(const Settings& settings) {
   if (!settings.secret.empty()) return settings.secret;
-  const Path path = secret_path();
+  return secret_in(secret_path());
+}
+
+std::string secret_in(const Path& path) {
   if (::access(path.c_str(), F_OK) != 0) make_secret_file(path);
   return read_secret_file(path);
 }
@@ -91,15 +105,6 @@ Path state_folder() {
   const auto home = environment_value("HOME");
   if (!home) refuse("HOME is not set, so there is no place for a file with one");
   return Path(*home) / ".local/state/latecomer";
-}
-
-void make_private_folders(const Path& path) {
-  Path folder;
-  for (const Path& part : path) {
-    folder /= part;
-    if (::access(folder.c_str(), F_OK) == 0) continue;
-    if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) refuse_for(errno, "made", folder);
-  }
 }
 
 std::string random_secret() { return fmt::format("{:02x}", fmt::join(net::random_key(), "")); }

@@ -14,7 +14,8 @@ std::string shared_secret(const Settings& settings);
 
 // That file's folder in the user's home. These two throw as above.
 std::filesystem::path state_folder();
-void make_private_folders(const std::filesystem::path& path);
+// Of such a file at another path.
+std::string secret_in(const std::filesystem::path& path);
 
 // 256 bits, in hexadecimal.
 std::string random_secret();

@@ -14,7 +14,7 @@ MACHINES = """
 export LATECOMER_JOB=ours LATECOMER_SECRET=ours
 machine() {
   node=$1; shift
-  exec "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:${PORT:-29500} --label none "$@"
+  exec "$0" run -n 1 --node $node --nodes 2 --rendezvous ${AT:-127.0.0.1}:${PORT:-29500} --label none "$@"
 }
 await() { until [ -e $1 ]; do sleep 0.05; done; }
 """
@@ -73,6 +73,39 @@ class Tickets(Scene):
             machine 0 -- echo new & machine 1 -- true & wait""")
         self.assertRegex(output, r"(?s)another job, whose launchers are still running.*\nnew\n")
         self.assertNotIn("too soon", output)
+
+    def test_that_holds_however_the_machines_spell_the_address(self):
+        output = self.output_at_the_end("""
+            machine 1 -- sh -c 'touch old; exec sleep 1000' & old=$!
+            (AT=0.0.0.0; machine 0 -- true); await old
+            for AT in 0.0.0.0 127.0.0.1; do (export LATECOMER_STARTUP_TIMEOUT=1; machine 0 -- true); done
+            kill -9 $old""")
+        self.assertEqual(output.count("another job, whose launchers are still running"), 2, output)
+
+    def test_the_error_names_the_file_without_which_dead_machines_hold_nothing_up(self):
+        output = self.output_at_the_end("""
+            export XDG_STATE_HOME=$PWD
+            machine 1 -- sh -c 'touch old; exec sleep 1000' & old=$!
+            (machine 0 -- true); await old
+            eval "$(export LATECOMER_STARTUP_TIMEOUT=1; machine 0 -- true 2>&1 | grep -o 'rm [^`]*')"
+            machine 1 -- true & (machine 0 -- echo new); kill -9 $old""")
+        self.assertIn("new\n", output)
+
+    def test_a_step_of_slurm_waits_for_no_other(self):
+        output = self.output_at_the_end("""
+            export LATECOMER_JOB= SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=2 SLURM_STEP_ID=0 LATECOMER_STARTUP_TIMEOUT=20
+            machine 1 -- sh -c 'touch old; exec sleep 1000' & old=$!
+            (machine 0 -- true); await old
+            SLURM_STEP_ID=1; machine 1 -- true & (machine 0 -- echo new); kill -9 $old""")
+        self.assertIn("new\n", output)
+
+    def test_the_locks_that_all_can_see_do_not_follow_from_the_name_and_the_secret(self):
+        output = self.output_at_the_end("""
+            for home in one two; do
+              export XDG_STATE_HOME=$PWD/$home
+              machine 1 -- true & (machine 0 -- sh -c 'grep -h "^lock.*WRITE" /proc/$PPID/fdinfo/* 2>/dev/null; true'); wait
+            done""")
+        self.assertEqual(len({line.split()[-1] for line in output.splitlines()}), 2, output)
 
     def test_the_jobs_of_a_script_take_turns(self):
         output = self.output_at_the_end("""

@@ -430,7 +430,7 @@ int run_job(const Options& options, const Settings& settings, const Overseer& ov
   net::raise_open_file_limit();
   Ticket ticket(rendezvous, options, settings);
   MetLaunchers met = meet_launchers(rendezvous, options, settings, overseer, ticket);
-  ticket.hold(met.rejoin.job());
+  ticket.hold(met.rejoin.job(), met.rejoin.first_welcome().spelling);
   if (options.replacement) {  // Those were for the ranks that had the place. This drops them.
     for (const int number : kWarningSignals) std::signal(number, SIG_IGN);
   }

@@ -4,14 +4,22 @@
 //
 // --hosts draws a number and hands it to each launcher, as a part of the name. Launchers that are
 // started one by one have only the user's home in common, if that. There each holds its job's
-// *ticket*, which is a lock on one byte of a file. The name chooses a range of bytes, and the job's
-// id a byte in it. Node 0 founds a job only once it has had the whole range to itself, and a
-// replacement serves only the first job whose ticket it has seen.
+// *ticket*, which is a lock on one byte of a file. The name and the address choose a range of
+// bytes, and the job's id a byte in it. Machines may spell the address differently, so each holds
+// the byte in its own range and in node 0's. Node 0 founds a job only once it has had its whole
+// range to itself, unless a step of Slurm keeps it apart. A replacement serves only the first jobs
+// whose tickets it has seen.
+//
+// Every user can see the locks. So the file holds a secret of its own, without which they tell
+// nothing of the job's.
 //
 // A lock ends with its process, so nothing is left to clean up after a crash. Where the home cannot
 // hold one, or is not shared, all goes by the name alone. See journal/bugs/one-name-two-jobs.md.
 
 #include <fcntl.h>
+
+#include <filesystem>
+#include <set>
 
 #include "bootstrap/rendezvous.hpp"
 #include "launch/options.hpp"
@@ -28,16 +36,20 @@ class Ticket {
   // certain to be seen if the replacement `has_just_met` that job's node 0.
   void follow_job(bool has_just_met);
   // Until this process ends.
-  void hold(uint64_t job) const;
+  void hold(uint64_t job, uint64_t node_0s_spelling) const;
 
  private:
   void await_turn(const bootstrap::Rendezvous& rendezvous, Duration time_limit) const;
+  off_t range_of(uint64_t spelling) const;
+  std::set<off_t> tickets_between(off_t first, off_t end) const;
   // False only if another process is in the way.
   bool try_lock(short type, off_t first, off_t bytes) const;
 
+  std::filesystem::path path_;
+  net::JobKey key_{};
   Fd file_;
-  off_t range_ = 0;     // Its first byte is node 0's, from before the job has an id.
-  off_t followed_ = 0;  // The byte of the job that a replacement serves.
+  off_t range_ = 0;           // Its first byte is node 0's, from before the job has an id.
+  std::set<off_t> followed_;  // The bytes of the jobs that a replacement may serve.
   Time next_look_at_{0};
 };
 
