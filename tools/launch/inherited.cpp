@@ -10,7 +10,6 @@
 
 #include "base/environment.hpp"
 #include "base/folder.hpp"
-#include "bootstrap/stage.hpp"
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
@@ -27,10 +26,11 @@ bool has_makes_tokens(int fd) {
 }
 
 bool leads_to_a_launcher(int fd) {
-  const auto is_in = [&](const char* name) {
-    return environment_value(name) == std::to_string(fd);
-  };
-  return is_marked_as_a_launchers(fd) || is_in("PMI_FD") || is_in(bootstrap::kStagesFdVariable);
+  const std::regex names_it(fmt::format("(PMI|LATECOMER_INTERNAL_[A-Z_]+)_FD={}", fd));
+  for (char* const* entry = environ; *entry != nullptr; ++entry) {
+    if (std::regex_match(*entry, names_it)) return true;
+  }
+  return is_marked_as_a_launchers(fd);
 }
 
 // As after `3>&1`.
