@@ -333,13 +333,13 @@ class HostsOfSlurm(SlurmCluster):
             secret, carried = self.secret_and_what_srun_carried()
             self.assertIn(given, secret)
             self.assertNotIn(secret.encode(), carried)
-            self.assertNotIn((self.scratch / "latecomer/secret").read_bytes().strip(), carried)
+            self.assertFalse((self.scratch / "latecomer/secret").exists())
 
-    def test_hosts_with_another_home_or_none_get_the_jobs_secret_but_not_the_homes(self):
+    def test_nor_to_hosts_with_another_home_or_none(self):
         self.environment["XDG_STATE_HOME"] = str(self.scratch)
-        _, carried = self.secret_and_what_srun_carried(
+        secret, carried = self.secret_and_what_srun_carried(
             "case $1 in *=b) XDG_STATE_HOME=$PWD/b;; *=c) XDG_STATE_HOME=/dev/null;; esac")
-        self.assertNotIn((self.scratch / "latecomer/secret").read_bytes().strip(), carried)
+        self.assertNotIn(secret.encode(), carried)
 
     def test_a_wish_for_verbose_steps_is_left_to_the_ranks(self):
         job = self.start("salloc", "--quiet", "--nodes=1", "env", "SLURM_DEBUG=1", LATECOMER, "run", "--hosts", "slurm", "--",

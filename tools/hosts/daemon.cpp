@@ -63,6 +63,7 @@ class Daemon {
 
   void run() {
     head_.out().write(to_line(Hello{LATECOMER_VERSION}));
+    head_.send(keys_.shown);
     for (Time pulse_at{0}; !is_over_; watcher_.take_changed()) {
       const Time now = monotonic_now();
       listen_to_head(now);
@@ -154,7 +155,7 @@ class Daemon {
   }
 
   void handle(const Site& site) {
-    if (!adopt(site)) return head_.send(HasAnotherHome{});
+    adopt(site, keys_);
     const Settings settings = read_settings();
     const std::vector<bootstrap::Interface> interfaces = bootstrap::list_interfaces();
     const uint32_t ip = bootstrap::choose_ip(settings.interface, interfaces,
@@ -242,6 +243,7 @@ class Daemon {
   }
 
   const uint64_t name_;
+  const HostKeys keys_;
   launch::Signals signals_;
   bootstrap::ChangeWatcher watcher_;
   Channel head_;

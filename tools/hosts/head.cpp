@@ -139,16 +139,13 @@ class Head {
   }
 
   void handle(Machine& machine, const Hello& hello) {
-    if (hello.version != LATECOMER_VERSION) {
-      return places_.lose(machine, fmt::format("this is version {}, but {} is on",
-                                               LATECOMER_VERSION, hello.version));
-    }
-    site_.host = machine.name;
-    machine.send(job_.shell.is_slurm() ? sealed(site_) : site_);
+    if (hello.version == LATECOMER_VERSION) return;
+    places_.lose(machine,
+                 fmt::format("this is version {}, but {} is on", LATECOMER_VERSION, hello.version));
   }
-  void handle(Machine& machine, const HasAnotherHome&) {
+  void handle(Machine& machine, const HostKey& key) {
     site_.host = machine.name;
-    machine.send(site_);
+    machine.send(sealed(site_, key));
   }
   void handle(Machine& machine, const Ready& ready) {
     machine.state = kIdle;

@@ -23,6 +23,13 @@ struct Hello {
   auto fields() { return std::tie(version); }
 };
 
+// Its second. A remote shell such as srun encrypts nothing, so the job's secret is sealed for this.
+struct HostKey {
+  net::JobKey public_key{};
+
+  auto fields() { return std::tie(public_key); }
+};
+
 // The answer to a Site.
 struct Ready {
   net::Endpoint rendezvous;  // Where it would be, if this host were node 0.
@@ -30,11 +37,6 @@ struct Ready {
   std::string slurm_step;    // As JOB.STEP. It means something only if we have started that.
 
   auto fields() { return std::tie(rendezvous.ip, rendezvous.port, saved_output, slurm_step); }
-};
-
-// The other answer: this host's home has not the secret that the job's was sealed with.
-struct HasAnotherHome {
-  auto fields() { return std::tie(); }
 };
 
 // Its launcher and all of that's processes are gone, and their output has been sent.
@@ -70,11 +72,10 @@ struct Site {
   uint32_t umask = 0;
   uint64_t stack_bytes = 0;
   uint64_t core_bytes = 0;
-  std::string secret;
-  bool is_sealed = false;  // That secret, with the one in the user's home.
+  std::string secret;  // It travels sealed.
 
   auto fields() {
-    return std::tie(host, folder, variables, umask, stack_bytes, core_bytes, secret, is_sealed);
+    return std::tie(host, folder, variables, umask, stack_bytes, core_bytes, secret);
   }
 };
 
@@ -158,6 +159,6 @@ struct Taken {
 
 using Message =
     std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous, Signal,
-                 Recall, Data, Taken, HeardOf, Peers, NodeLost, Oust, Goodbye, HasAnotherHome>;
+                 Recall, Data, Taken, HeardOf, Peers, NodeLost, Oust, Goodbye, HostKey>;
 
 }  // namespace lc::hosts

@@ -17,11 +17,12 @@
 namespace lc::hosts {
 namespace {
 
-// How their entries begin.
+// How their entries begin. The secret travels apart.
 constexpr std::array kLocalVariables = {
-    "HOSTNAME=",    "HOST=",    "USER=",       "LOGNAME=",    "HOME=",
-    "TMPDIR=",      "DISPLAY=", "XAUTHORITY=", "KRB5CCNAME=", "XDG_RUNTIME_DIR=",
-    "XDG_SESSION_", "DBUS_",    "SSH_",        "SLURM",       "LATECOMER_INTERNAL_"};
+    "HOSTNAME=",        "HOST=",    "USER=",       "LOGNAME=",    "HOME=",
+    "TMPDIR=",          "DISPLAY=", "XAUTHORITY=", "KRB5CCNAME=", "XDG_RUNTIME_DIR=",
+    "XDG_SESSION_",     "DBUS_",    "SSH_",        "SLURM",       "LATECOMER_INTERNAL_",
+    "LATECOMER_SECRET="};
 
 bool is_local(std::string_view entry) {
   return std::ranges::any_of(kLocalVariables,
@@ -47,26 +48,14 @@ void set_soft_limit(int resource, rlim_t value) {
   ::setrlimit(resource, &limit);
 }
 
-constexpr size_t kNonceBytes = crypto_secretbox_NONCEBYTES;
-constexpr size_t kSealBytes = kNonceBytes + crypto_secretbox_MACBYTES;
+auto* chars(auto& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
-unsigned char* chars(auto& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
-
-std::optional<net::JobKey> key_of_home() {
-  try {
-    return net::derive_key(net::key_from_secret(bootstrap::shared_secret({})), "site");
-  } catch (const Error&) {
-    return std::nullopt;  // A job under --hosts needs no home.
-  }
-}
-
-std::optional<std::string> unsealed(std::string box) {
-  std::optional<net::JobKey> key = key_of_home();
-  if (!key || box.size() < kSealBytes) return std::nullopt;
-  std::string secret(box.size() - kSealBytes, '\0');
-  if (crypto_secretbox_open_easy(chars(secret), chars(box) + kNonceBytes, box.size() - kNonceBytes,
-                                 chars(box), chars(*key)) != 0)
-    return std::nullopt;
+std::string unsealed(std::string box, const HostKeys& keys) {
+  std::string secret(std::max<size_t>(box.size(), crypto_box_SEALBYTES) - crypto_box_SEALBYTES,
+                     '\0');
+  if (crypto_box_seal_open(chars(secret), chars(box), box.size(), keys.shown.public_key.data(),
+                           keys.private_key.data()) != 0)
+    throw Error(LC_ERR_STARTUP, "the remote shell has changed the job's secret");
   return secret;
 }
 
@@ -91,32 +80,30 @@ Site site_of_job(bool passes_variables) {
   return site;
 }
 
-Site sealed(Site site) {
-  std::optional<net::JobKey> key = key_of_home();
-  if (!key) return site;
-  std::string box(kSealBytes + site.secret.size(), '\0');
-  randombytes_buf(box.data(), kNonceBytes);
-  crypto_secretbox_easy(chars(box) + kNonceBytes, chars(site.secret), site.secret.size(),
-                        chars(box), chars(*key));
+HostKeys::HostKeys() {
+  crypto_box_seed_keypair(shown.public_key.data(), private_key.data(), net::random_key().data());
+}
+
+Site sealed(Site site, const HostKey& key) {
+  std::string box(crypto_box_SEALBYTES + site.secret.size(), '\0');
+  // If the key is none, the daemon will say that it cannot open the box.
+  std::ignore =
+      crypto_box_seal(chars(box), chars(site.secret), site.secret.size(), key.public_key.data());
   site.secret = std::move(box);
-  site.is_sealed = true;
   return site;
 }
 
-bool adopt(const Site& site) {
-  const std::optional<std::string> secret = site.is_sealed ? unsealed(site.secret) : site.secret;
-  if (!secret) return false;
+void adopt(const Site& site, const HostKeys& keys) {
   if (::chdir(site.folder.c_str()) != 0)
     throw_errno(LC_ERR_STARTUP, "enter the working folder " + site.folder);
   for (const std::string& entry : site.variables) {
     const size_t equals = entry.find('=');
     ::setenv(entry.substr(0, equals).c_str(), entry.substr(equals + 1).c_str(), 1);
   }
-  ::setenv("LATECOMER_SECRET", secret->c_str(), 1);
+  ::setenv("LATECOMER_SECRET", unsealed(site.secret, keys).c_str(), 1);
   ::umask(site.umask);
   set_soft_limit(RLIMIT_STACK, site.stack_bytes);
   set_soft_limit(RLIMIT_CORE, site.core_bytes);
-  return true;
 }
 
 }  // namespace lc::hosts

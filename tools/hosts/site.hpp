@@ -11,11 +11,18 @@ namespace lc::hosts {
 // `passes_variables` itself.
 Site site_of_job(bool passes_variables);
 
-// For a remote shell that encrypts nothing: only hosts that share the user's home can read the
-// job's secret from this. It is `site` itself if the home can keep no secret.
-Site sealed(Site site);
+// A daemon's, which it draws anew.
+struct HostKeys {
+  HostKeys();
 
-// False if the secret is sealed for another home. Throws if the folder cannot be entered.
-bool adopt(const Site& site);
+  HostKey shown;
+  net::JobKey private_key{};
+};
+
+// Only the daemon that has shown the key can read the job's secret from this.
+Site sealed(Site site, const HostKey& key);
+
+// Throws if the folder cannot be entered.
+void adopt(const Site& site, const HostKeys& keys);
 
 }  // namespace lc::hosts
