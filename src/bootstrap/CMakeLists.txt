@@ -4,7 +4,7 @@ lc_component(bootstrap
           interface.cpp kept_port.cpp link.cpp discovery.cpp pmi_client.cpp pmi_exchange.cpp
           pmi_relay.cpp pmi_wire.cpp change_watcher.cpp rail_choice.cpp rank_list.cpp listener.cpp rendezvous.cpp rendezvous_host.cpp
           job_name.cpp lineup.cpp lone_rank.cpp marks.cpp marks_file.cpp mender.cpp rejoin_host.cpp rejoin_rendezvous.cpp rejoin_request.cpp
-          secret.cpp stage.cpp stock.cpp strikes.cpp table.cpp tethers.cpp topology.cpp transport_choice.cpp tree_exchange.cpp variables.cpp vigil.cpp
+          ring_key.cpp secret.cpp stage.cpp stock.cpp strikes.cpp table.cpp tethers.cpp topology.cpp transport_choice.cpp tree_exchange.cpp variables.cpp vigil.cpp
   LINKS lc_base lc_net ${CMAKE_DL_LIBS})
 target_include_directories(lc_bootstrap PRIVATE ${SODIUM_INCLUDE_DIRS})
 

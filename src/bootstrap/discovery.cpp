@@ -15,6 +15,7 @@
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rail_choice.hpp"
 #include "bootstrap/rank_list.hpp"
+#include "bootstrap/ring_key.hpp"
 #include "bootstrap/secret.hpp"
 #include "net/auth.hpp"
 
@@ -136,10 +137,11 @@ void require_one_job(const std::vector<Introduction>& all) {
   }
 }
 
-Bytes introduce(const Place& place, const Settings& settings, bool rejoins, uint64_t command) {
+Bytes introduce(const Place& place, const Settings& settings, bool rejoins, uint64_t command,
+                const std::optional<RingKey>& ring) {
   // A whole key from rank 0. From the others, enough to tell a replay.
-  Bytes seed = to_bytes(net::random_key());
-  if (place.rank != 0) seed.resize(kNonceBytes);
+  Bytes seed = to_bytes(ring ? ring->public_key() : net::random_key());
+  if (place.rank != 0 && !ring) seed.resize(kNonceBytes);
   const Identity identity = own_identity(settings);
   const uint64_t site =
       mix(identity.network, place.route_ip, std::hash<std::string>()(settings.interface));
@@ -202,7 +204,9 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
                      uint64_t command)
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
-  const Bytes mine = introduce(exchange_->place(), settings, rejoins, command);
+  std::optional<RingKey> ring;
+  if (!exchange_->place().is_encrypted) ring.emplace(roster_.self);
+  const Bytes mine = introduce(exchange_->place(), settings, rejoins, command, ring);
   const Table table = exchange_->allgather(mine);
   const Introductions all = read_introductions(table, roster_.self, mine);
   for (const Introduction& each : all.runs) commands_.push_back(each.command);
@@ -218,6 +222,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   terms_ = WireReader(terms).get<uint32_t>();
 
   try {
+    if (ring) agree_on_key(*ring, table);
     const Time began = monotonic_now();
     roster_.rails = find_addresses(all, settings);
     roster_.time_of_trial = monotonic_now() - began;
@@ -225,6 +230,26 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
     withdraw();
     throw;
   }
+}
+
+void Discovery::agree_on_key(RingKey& ring, const Table& introductions) {
+  const uint32_t size = introductions.size();
+  const std::array neighbours = {(roster_.self + size - 1) % size, (roster_.self + 1) % size};
+  std::array<Bytes, 2> seeds;
+  introductions.for_each([&](JobRank rank, ByteView record) {
+    WireReader reader(record);
+    reader.get<JobRank>();
+    const ByteView seed = reader.get_sized();
+    for (const size_t side : {0, 1}) {
+      if (rank == neighbours[side]) seeds[side].assign(seed.begin(), seed.end());
+    }
+  });
+  const std::optional<net::JobKey> shown = ring.meet(seeds[0], seeds[1]);
+  if (!shown) throw_malformed(neighbours[0]);
+  allgather(net::bytes_of(*shown), [&](JobRank rank, ByteView record) {
+    if (!ring.follow(rank, record)) throw_malformed(rank);
+  });
+  roster_.key = net::derive_key(roster_.key, "ring", {net::bytes_of(ring.key())});
 }
 
 void Discovery::form_nodes(const Introductions& all) {

@@ -9,6 +9,7 @@
 // The exchange may pass through other people's hands. So the job's key is made from the secret and
 // from the whole first round, to which every rank adds something fresh, and each later record is
 // signed with it. Ranks that were shown different first rounds, or an old one, have different keys.
+// Unless the exchange is encrypted, a second round adds a RingKey, which needs no secret.
 
 #include <functional>
 
@@ -17,6 +18,7 @@
 
 namespace lc::bootstrap {
 
+class RingKey;
 struct Introductions;
 
 // Each round waits for every rank, and throws LC_ERR_STARTUP, naming those that did not come.
@@ -52,6 +54,7 @@ class Discovery {
   void withdraw() noexcept;
 
  private:
+  void agree_on_key(RingKey& ring, const Table& introductions);
   void form_nodes(const Introductions& all);
   net::Rails find_addresses(const Introductions& all, const Settings& settings);
   // With no `speakers`, all speak.

@@ -14,6 +14,7 @@ struct Place {
   uint32_t size = 1;
   uint32_t route_ip = 0;   // An address of ours that the other machines are known to reach, or 0.
   bool is_public = false;  // Whether the ranks meet where other users, or other jobs, can come too.
+  bool is_encrypted = false;  // Whether nobody else can read what they tell each other.
 };
 
 // Start-up has failed for the loss of a process or of a connection, so another try may succeed.

@@ -17,7 +17,9 @@ class TreeExchange : public Exchange {
         loss_timeout_ms_(
             std::clamp<int64_t>(settings.timeout / std::chrono::milliseconds(1), 1, INT32_MAX)),
         may_stop_(settings.wait_for_stopped),
-        allgather_(std::move(tree), place.size, fmt::format("rank {}", place.rank)) {}
+        allgather_(std::move(tree), place.size, fmt::format("rank {}", place.rank)) {
+    place_.is_encrypted = true;
+  }
 
   Place place() const override { return place_; }
 

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "bootstrap/discovery.hpp"
+#include "net/auth.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -45,7 +46,7 @@ class MeddledExchange : public Exchange {
   size_t round_ = 0;
 };
 
-constexpr size_t kRounds = 5;
+constexpr size_t kRounds = 6;
 
 // Empty if it starts.
 std::string error_of_rank_0(const Meddler& meddle) {
@@ -81,6 +82,32 @@ TEST(AlteredRecords, OfAnEarlierOrALaterReleaseAreRefusedInWords) {
                   if (round == 0) change(records[1]);
                 }),
                 testing::ContainsRegex("rank 1 .* another version of Latecomer"));
+  }
+}
+
+// With two ranks, both edges of the ring are between the same two keys.
+TEST(WatchedRecords, DoNotGiveTheKeyAwayEvenWithoutASecret) {
+  Board board;
+  std::vector<Records> seen;
+  const auto key_of = [&](JobRank rank) {
+    const Meddler watch = [&](size_t, Records& records) { seen.push_back(records); };
+    return Discovery(std::make_unique<MeddledExchange>(board, rank, watch), Settings())
+        .join({})
+        .key;
+  };
+  auto other = std::async(std::launch::async, key_of, 1);
+  const net::JobKey key = key_of(0);
+  EXPECT_EQ(key, other.get());
+
+  Table first;
+  for (const Bytes& record : seen.front()) first.add(record);
+  const net::JobKey known = net::derive_key(net::key_from_secret(""), "job", {first.packed()});
+  EXPECT_NE(key, known);
+  const net::JobKey zero{};
+  EXPECT_NE(key, net::derive_key(known, "ring", {net::bytes_of(zero)}));
+  for (const Bytes& record : seen[1]) {
+    EXPECT_NE(key, net::derive_key(known, "ring", {ByteView(record).last(key.size())}));
+    EXPECT_THAT(ByteView(record).last(key.size()), testing::Not(testing::Each(std::byte{0})));
   }
 }
 
