@@ -13,7 +13,9 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/environment.hpp"
 #include "base/loaded_object.hpp"
@@ -27,26 +29,32 @@ namespace {
 constexpr uint64_t kNameless = 0;
 constexpr const char* kOneUnnamedProgram =
     "a script may start only one MPI or PyTorch program without naming its stage, and no other "
-    "before it that loads Latecomer and fails. Give each a name of its own, as in "
+    "before it that loads Latecomer and fails or leaves by _exit. Give each a name of its own, as "
+    "in "
     "`LATECOMER_STAGE=1 ./first; LATECOMER_STAGE=2 ./second`";
 
+constexpr off_t kFilesByte = 0;
+constexpr off_t kProgramsByte = 1;
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
 // Set while the PyTorch back end makes the world in which its ranks agree on a store.
 constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
 struct Sighting {
   uint64_t command = 0;
-  int64_t pid = 0;
+  int32_t pid = 0;
+  uint32_t has_ended = 0;  // At the launcher's latest look.
 };
 // The latest commands first, each with the first process that was seen to run it.
 using Sightings = std::array<Sighting, 64>;
 
 // The file is a Header and then a list of Uses. It begins empty, which stands for zeros.
 struct Header {
-  Sightings sightings{};   // The launcher writes only this field...
-  bool has_ended = false;  // ...and this one.
+  Sightings sightings{};  // The launcher writes only these three fields.
+  ino_t pid_space = 0;    // Its own, outside of which its numbers of processes mean nothing.
+  bool has_ended = false;
   bool has_joined = false;
-  pid_t program = 0;  // The latest to load the library while no other ran.
+  bool has_a_program =
+      false;  // The latest to load the library while no other ran. It locks kProgramsByte.
   bool program_has_gone_unnamed = false;
   bool program_has_succeeded = false;
   bool has_had_a_program =
@@ -85,14 +93,20 @@ int stages_fd() {
 
 bool has_ended(pid_t pid) { return pid != 0 && ::kill(pid, 0) != 0 && errno == ESRCH; }
 
+ino_t own_pid_space() {
+  struct stat space {};
+  ::stat("/proc/self/ns/pid", &space);
+  return space.st_ino;
+}
+
 // Holds the file's lock, since a script may run programs side by side.
 class StagesFile {
  public:
   StagesFile() {
-    if (!set_lock(F_WRLCK)) throw_errno(LC_ERR_RESOURCE, "lock the rank's stages");
+    if (!set_lock(kFilesByte, F_WRLCK)) throw_errno(LC_ERR_RESOURCE, "lock the rank's stages");
   }
   StagesFile(const StagesFile&) = delete;
-  ~StagesFile() { set_lock(F_UNLCK); }
+  ~StagesFile() { set_lock(kFilesByte, F_UNLCK); }
 
   template <typename T>
   void write(off_t offset, const T& value) const {
@@ -105,20 +119,22 @@ class StagesFile {
   Header settled_header() const {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
-    if (!has_ended(header.program)) return header;
+    if (!header.has_a_program || programs_lock().l_type != F_UNLCK) return header;
     header.has_had_a_program |= header.program_has_gone_unnamed || !header.program_has_succeeded;
     write(offsetof(Header, has_had_a_program), header.has_had_a_program);
-    header.program = 0;
-    write(offsetof(Header, program), header.program);
+    header.has_a_program = false;
+    write(offsetof(Header, has_a_program), false);
     return header;
   }
 
   // Not while another runs: a program may have workers, and kill them.
   void note_program() const {
-    if (settled_header().program != 0) return;
+    if (settled_header().has_a_program || !set_lock(kProgramsByte, F_WRLCK)) return;
     write(offsetof(Header, program_has_succeeded), false);
-    write(offsetof(Header, program), ::getpid());
+    write(offsetof(Header, has_a_program), true);
   }
+
+  bool is_the_program() const { return programs_lock().l_pid == ::getpid(); }
 
   // The name's Use and its offset. If it has none, a blank one at the end of the list.
   std::pair<Use, off_t> find(uint64_t name) const {
@@ -131,9 +147,16 @@ class StagesFile {
   }
 
  private:
-  bool set_lock(int16_t type) const {
-    const struct flock whole_file = {.l_type = type};
-    return TEMP_FAILURE_RETRY(::fcntl(fd_, F_SETLKW, &whole_file)) == 0;
+  bool set_lock(off_t byte, int16_t type) const {
+    const struct flock lock = {.l_type = type, .l_start = byte, .l_len = 1};
+    return TEMP_FAILURE_RETRY(::fcntl(fd_, F_SETLKW, &lock)) == 0;
+  }
+
+  // Unlike F_GETLK, this shows a process its own lock too.
+  struct flock programs_lock() const {
+    struct flock lock = {.l_type = F_WRLCK, .l_start = kProgramsByte, .l_len = 1};
+    ::fcntl(fd_, F_OFD_GETLK, &lock);
+    return lock;
   }
 
   const int fd_ = stages_fd();
@@ -204,18 +227,18 @@ void if_the_file_is_there(Body body) {
 void note_exit(int code, void* /*unused*/) {
   if (code != 0) return;
   if_the_file_is_there([](const StagesFile& file) {
-    if (file.settled_header().program == ::getpid())
-      file.write(offsetof(Header, program_has_succeeded), true);
+    if (file.is_the_program()) file.write(offsetof(Header, program_has_succeeded), true);
   });
 }
 
-// Not for the shell and its tools under the shim.
+// Not for the shell and its tools under the shim, nor for a forked worker, which leaves by _exit.
 [[gnu::constructor]] void note_loading() {
   const int programs_errno = errno;
   if_the_file_is_there([](const StagesFile& file) {
     const bool is_preloaded =
         environment_value("LD_PRELOAD").value_or("").find("liblatecomer") != std::string::npos;
-    if (is_preloaded && !calls_mpi_init(LoadedObject::all().front())) return;
+    if ((is_preloaded && !calls_mpi_init(LoadedObject::all().front())) || is_a_mere_fork("self"))
+      return;
     file.note_program();
     ::on_exit(note_exit, nullptr);
   });
@@ -286,6 +309,8 @@ Fd create_stages_file() {
       ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
+  const ino_t space = own_pid_space();
+  std::ignore = ::pwrite(file.get(), &space, sizeof space, offsetof(Header, pid_space));
   return file;
 }
 
@@ -300,16 +325,30 @@ bool has_met_a_loss(const Fd& file) { return header_of(file).has_met_a_loss; }
 
 struct stat input_of_latest_stage(const Fd& file) { return header_of(file).input; }
 
-void note_sighting(const Fd& file, pid_t pid) {
-  const std::string command = command_of(std::to_string(pid)).value_or("");
-  Sightings all{};
-  if (command.empty() || ::pread(file.get(), &all, sizeof all, 0) < 0) return;
-  const Sighting latest{digest("sighting", command), pid};
-  auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
-    return each.command == latest.command || each.pid == pid;
-  });
-  if (replaced->command != latest.command) *replaced = latest;
-  std::rotate(all.begin(), replaced, replaced + 1);
+// The kernel's flags are the seventh field after the name.
+bool is_a_mere_fork(const std::string& process) {
+  constexpr unsigned kForkedWithoutExec = 0x40;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int field = 0; field < 7; ++field) fields >> line;
+  return (parse_number<unsigned>(line).value_or(0) & kForkedWithoutExec) != 0;
+}
+
+void note_sightings(const Fd& file, std::span<const pid_t> processes) {
+  Sightings all = header_of(file).sightings;
+  for (const pid_t pid : processes) {
+    const std::string process = std::to_string(pid);
+    const std::string command = is_a_mere_fork(process) ? "" : command_of(process).value_or("");
+    if (command.empty()) continue;
+    const Sighting latest{digest("sighting", command), pid};
+    auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
+      return each.command == latest.command || each.pid == pid;
+    });
+    if (replaced->command != latest.command) *replaced = latest;
+    std::rotate(all.begin(), replaced, replaced + 1);
+  }
+  for (Sighting& each : all) each.has_ended = each.has_ended != 0 || has_ended(each.pid);
   std::ignore = ::pwrite(file.get(), &all, sizeof all, 0);
 }
 
@@ -323,7 +362,7 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
   if_the_file_is_there([&](const StagesFile& file) {
     latest_stages_fd = stages_fd();
     file.note_program();
-    if (stage.name == kNameless && file.settled_header().program == ::getpid())
+    if (stage.name == kNameless && file.is_the_program())
       file.write(offsetof(Header, program_has_gone_unnamed), true);
   });
   claim_fuse();
@@ -347,8 +386,8 @@ bool has_had_a_program(std::span<const uint64_t> commands) {
   if_the_file_is_there([&](const StagesFile& file) {
     const Header header = file.settled_header();
     const auto was_a_program = [&](const Sighting& each) {
-      return has_ended(static_cast<pid_t>(each.pid)) &&
-             std::ranges::count(commands, each.command) > 0;
+      return std::ranges::count(commands, each.command) > 0 &&
+             (each.has_ended != 0 || (header.pid_space == own_pid_space() && has_ended(each.pid)));
     };
     has = header.has_had_a_program || std::ranges::any_of(header.sightings, was_a_program);
   });

@@ -40,8 +40,10 @@ bool has_made_a_world(const Fd& file);
 bool has_met_a_loss(const Fd& file);
 // The standard input of the program that last called lc_init, or zeros.
 struct stat input_of_latest_stage(const Fd& file);
-// A process below the rank, which may yet fail before it has loaded the library.
-void note_sighting(const Fd& file, pid_t pid);
+// Those below the rank, which may yet fail before they have loaded the library.
+void note_sightings(const Fd& file, std::span<const pid_t> processes);
+// By its name in /proc. As a subshell is.
+bool is_a_mere_fork(const std::string& process);
 // The rank has ended. What it has left running can begin no stage.
 void end_stages(const Fd& file);
 

@@ -113,6 +113,19 @@ class NamelessStages(ProgramTest):
                      LATECOMER_STAGE=b meet b'''
         self.assertEqual(self.met(script), ["a", "a", "b", "b"], self.job.stderr)
 
+    def test_nor_is_a_tools_forked_worker_that_loads_the_library(self):
+        worker = "os.fork() or (ctypes.CDLL(os.environ['LIBRARY']), os._exit(0)); os.wait()"
+        self.assertEqual(self.met(f'"$0" -c "import ctypes, os; {worker}" && meet a'), ["a", "a"], self.job.stderr)
+
+    def test_a_process_namespace_changes_nothing(self):
+        if run("unshare", "--fork", "--pid", "true").returncode != 0:
+            self.skipTest("needs root")
+        apart = 'meet() { unshare --fork --pid --mount-proc "$0" program.py "$@"; }; '
+        slow = 'FIRST="import time; time.sleep($((2 * SECONDS + 2)))'
+        self.assertEqual(self.met(f'{apart} {slow}" meet a'), ["a", "a"], self.job.stderr)
+        self.assertEqual(self.met(f"{apart} ON=1 DO=1/0 meet a; [ $RANK = 0 ] || meet b"), [])
+        self.assertEqual(self.met(f'{apart} if [ $RANK = 0 ]; then meet a; else {slow}; 1/0" meet a; {slow}" meet b; fi'), [])
+
     def test_so_it_is_for_mpi_programs_under_the_shim(self):
         start = f'export LD_PRELOAD="{BIN.parent}/lib/liblatecomer-mpich.so"; md="{BIN.parent}/tests/mpi_program_mpich"\n'
         failure = f'LD_PRELOAD="{BIN.parent}/lib/liblatecomer-openmpi.so" "$md"'

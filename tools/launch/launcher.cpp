@@ -250,9 +250,7 @@ class Launcher {
   void observe(JobRank rank, const std::vector<pid_t>& processes) {
     input_.observe(processes);
     lost_output_.observe(rank, processes);
-    for (const pid_t pid : std::span(processes).subspan(1)) {
-      if (!is_a_mere_fork(pid)) bootstrap::note_sighting(slot_of(rank).stages, pid);
-    }
+    bootstrap::note_sightings(slot_of(rank).stages, std::span(processes).subspan(1));
   }
 
   // Ranks that end while we look for the remains of others are restarted together with those.

@@ -236,11 +236,7 @@ std::vector<pid_t> children_of(pid_t pid) {
   return {std::istream_iterator<pid_t>(file), {}};
 }
 
-bool is_a_mere_fork(pid_t pid) {
-  constexpr uint64_t kForkedWithoutExec = 0x40;  // The kernel's PF_FORKNOEXEC.
-  const Stat stat(pid);
-  return stat.exists() && (stat[Stat::kFlags] & kForkedWithoutExec) != 0;
-}
+bool is_a_mere_fork(pid_t pid) { return bootstrap::is_a_mere_fork(std::to_string(pid)); }
 
 ProcessTable::Identity identity_of(pid_t pid) {
   const Stat stat(pid);
