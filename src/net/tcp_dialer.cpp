@@ -329,7 +329,8 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
   due_ = std::min(due_, outage->dial_at);
   // Before the outage is judged, which would take it for a cut and blame a whole node.
   if (is_shortage(error) && !outage->relayed && now - outage->began_at >= timeout_ / 4)
-    throw Error(LC_ERR_RESOURCE, "cannot open a connection: " + why);
+    throw Error(LC_ERR_RESOURCE,
+                "cannot open a connection: " + why + (error == EMFILE ? " (see ulimit -n)" : ""));
   // An earlier answer says more than that the port has since been closed.
   if (outage->failure.empty() || error != ECONNREFUSED) outage->failure = std::move(why);
   if (error == ECONNREFUSED) return handle_refusal(route.channel, *outage, now);

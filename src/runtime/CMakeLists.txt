@@ -53,6 +53,7 @@ add_library(latecomer SHARED
   request.cpp
   result_copier.cpp
   scripts/comm_player.cpp
+  scripts/comm_player_parcels.cpp
   scripts/datagram_carrier.cpp
   scripts/exchanges.cpp
   scripts/frame_carrier.cpp

@@ -9,24 +9,51 @@ namespace {
 
 constexpr int kIndexBits = 12;
 constexpr int kPieceBits = 16;
-constexpr uint16_t kCrateBit = 1U << (kIndexBits - 1);  // Above the receiver's index.
+// Two bits above each index are spare.
+constexpr uint32_t kIndices = 1U << (kIndexBits - 2);
+constexpr uint32_t kRequestBit = kIndices;
+constexpr uint32_t kCrateBit = 2 * kIndices;
+constexpr int kRouteShift = 2 * kIndexBits - 2;
 
 uint32_t pair_of(Label label) { return uint32_t{label.stage} << kPieceBits | label.piece; }
+
+Label label_of(NodeId origin, uint32_t pair) {
+  return {origin, static_cast<uint16_t>(pair), static_cast<uint8_t>(pair >> kPieceBits),
+          Topic::kExchange};
+}
 
 Writer::Step step_of(Label label) { return {label.stage, label.piece}; }
 
 }  // namespace
 
 Label parcel_label(const protocol::Layout& layout, Rank from, Rank to) {
-  LC_CHECK(std::max(layout.local_index(from), layout.local_index(to)) < kCrateBit);
-  const uint32_t pair = layout.local_index(from) << kIndexBits | layout.local_index(to);
-  return {layout.node_of(from), static_cast<uint16_t>(pair),
-          static_cast<uint8_t>(pair >> kPieceBits), Topic::kExchange};
+  return shipment_label(layout, from, {to});
 }
 
-uint32_t sender_of(Label label) { return pair_of(label) >> kIndexBits; }
-uint32_t receiver_of(Label label) { return pair_of(label) % kCrateBit; }
+Label shipment_label(const protocol::Layout& layout, Rank from, const Shipment& shipment) {
+  const uint32_t sender = layout.local_index(from);
+  const uint32_t receiver = layout.local_index(shipment.reader);
+  LC_CHECK(std::max(sender, receiver) < kIndices);
+  return label_of(layout.node_of(from), static_cast<uint32_t>(shipment.route) << kRouteShift |
+                                            sender << kIndexBits | shipment.is_crate * kCrateBit |
+                                            shipment.is_request * kRequestBit | receiver);
+}
+
+Label detour_label(Label label) {
+  return label_of(label.origin,
+                  static_cast<uint32_t>(Route::kDetour) << kRouteShift | pair_of(label));
+}
+
+uint32_t sender_of(Label label) { return (pair_of(label) >> kIndexBits) % kIndices; }
+uint32_t receiver_of(Label label) { return pair_of(label) % kIndices; }
 bool is_crate(const Head& head) { return is_parcel(head) && (head.label.piece & kCrateBit) != 0; }
+bool is_request(const Head& head) {
+  return is_crate(head) && (head.label.piece & kRequestBit) != 0;
+}
+
+Route route_of(const Head& head) {
+  return is_parcel(head) ? static_cast<Route>(pair_of(head.label) >> kRouteShift) : Route::kDirect;
+}
 
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers) {
   std::vector<Shipment> shipments;
@@ -37,11 +64,9 @@ Script exchange_script(const protocol::Layout& layout, Rank self, std::span<cons
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers,
                        std::span<const Shipment> shipments) {
   Writer writer(layout, layout.node_of(self), Topic::kExchange);
-  for (const auto [reader, is_crate] : shipments) {
-    Label label = parcel_label(layout, self, reader);
-    if (is_crate) label.piece |= kCrateBit;
-    writer.send(writer.add(Action::kFold, step_of(label), {}), layout.node_of(reader),
-                Urgency::kHalo);
+  for (const Shipment& shipment : shipments) {
+    writer.send(writer.add(Action::kFold, step_of(shipment_label(layout, self, shipment)), {}),
+                layout.node_of(shipment.reader), Urgency::kHalo);
   }
   for (const Rank peer : peers) {
     const NodeId node = layout.node_of(peer);

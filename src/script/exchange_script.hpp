@@ -10,8 +10,12 @@
 // nothing of the agreement.
 //
 // Its parcels for several ranks of one node may travel as one crate (crate.hpp). One of those
-// ranks, or the node's first, reads it for all (shm/dock.hpp). Only the sender chooses, and waits
-// for no other rank to do so.
+// ranks, or the node's first, reads it for all (shm/dock.hpp). Only the sender chooses that, and
+// the Route.
+//
+// A datagram is sent again only if it is asked for. A rank that has sent to a peer directly asks
+// once, when it has lacked that one's parcel for a while. A rank that has not sent directly never
+// asks, since its peers seldom use datagrams. So its own parcel counts as its request.
 //
 // Peers on the rank's own node read each other's parcels where they lie, and have no rows.
 // journal/halo-script.md has the reasons.
@@ -25,10 +29,23 @@ namespace lc::script {
 // frame's head. A longer one is a body, like a piece.
 inline constexpr uint64_t kShortParcelBytes = scaled(4 * kKiB) + 256;
 
+// All but the first lead from the first rank of the sender's node to that of the receiver's, and
+// are reliable.
+enum class Route : uint8_t {
+  kDirect,
+  kByFirstRanks,
+  kByRelays,  // And by those of other nodes: see relays.hpp.
+  kDetour,    // Likewise, for what would have gone directly. It counts as no request.
+};
+
 // One message of a rank.
 struct Shipment {
   Rank reader;
   bool is_crate = false;
+  Route route = Route::kDirect;
+  // A crate without bytes, for the ranks whose parcels are missing. Its head has a vote if all
+  // ranks of its node have entered, so that no datagram can lie unread in a late one's socket.
+  bool is_request = false;
 
   bool operator==(const Shipment&) const = default;
 };
@@ -45,9 +62,18 @@ inline RowId incoming_row(const Script& script, size_t peer) {
 
 // A parcel's label has the local indices of its two ranks, in place of a piece and a stage.
 Label parcel_label(const protocol::Layout& layout, Rank from, Rank to);
+Label shipment_label(const protocol::Layout& layout, Rank from, const Shipment& shipment);
+// Of one that would have gone directly.
+Label detour_label(Label label);
 uint32_t sender_of(Label label);
 uint32_t receiver_of(Label label);
 bool is_crate(const Head& head);
+bool is_request(const Head& head);
+// Any other message goes directly.
+Route route_of(const Head& head);
+inline bool is_for_dock(const Head& head) {
+  return is_crate(head) || route_of(head) != Route::kDirect;
+}
 
 // To a carrier, a crate is a parcel for its reader.
 inline bool is_parcel(const Head& head) { return head.label.topic == Topic::kExchange; }

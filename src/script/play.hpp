@@ -59,6 +59,7 @@ struct Head {
   uint32_t ranks = 0;
   Votes votes = 0;
   Content content;
+  NodeId goal = 0;  // Only of a parcel that goes by first ranks: see exchange_script.hpp.
 };
 
 struct Body {

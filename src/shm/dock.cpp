@@ -3,14 +3,19 @@
 #include "base/check.hpp"
 #include "base/error.hpp"
 #include "script/crate.hpp"
-#include "script/exchange_script.hpp"
 
 namespace lc::shm {
 
 namespace {
 
 constexpr uint64_t kBlockBytes = 4 * kPageBytes;
-constexpr uint32_t kMostBlocks = 4;  // Of one operation, if its crates are alike.
+
+std::optional<script::CratedParcel> find_parcel(const script::Head& head, ByteView body,
+                                                uint32_t receiver) {
+  if (is_crate(head)) return script::find_in_crate(body, receiver);
+  if (script::receiver_of(head.label) != receiver) return std::nullopt;
+  return script::CratedParcel{0, body.size()};
+}
 
 }  // namespace
 
@@ -18,9 +23,7 @@ Docks::Docks(CommMemory& memory, const CommInfo& info)
     : memory_(memory),
       info_(info),
       self_(info.layout->local_index(info.rank)),
-      crates_(memory, kBlockBytes,
-              ceil_div(info.layout->rank_count(), kMostBlocks * memory.local_ranks())),
-      landings_(memory, kPageBytes, ceil_div(info.layout->rank_count(), kMostBlocks)) {}
+      rooms_(memory, kBlockBytes, Rooms::Blocks::kDoubling) {}
 
 Address Docks::newest_of(uint32_t local_index, Seq seq) const {
   const RankState::Dock& dock = dock_of(local_index, seq);
@@ -31,6 +34,13 @@ Docks::Landing& Docks::landing_at(Address address) {
   return *reinterpret_cast<Landing*>(memory_.at(address, sizeof(Landing)).data());
 }
 
+script::Head Docks::as_parcel(script::Head head, uint64_t bytes) const {
+  const Rank sender = info_.layout->ranks_on(head.label.origin)[script::sender_of(head.label)];
+  head.label = script::parcel_label(*info_.layout, sender, info_.rank);
+  head.content = {bytes};
+  return head;
+}
+
 // ---- Landing ----
 
 bool Docks::have_room_for(Seq seq) const {
@@ -38,19 +48,12 @@ bool Docks::have_room_for(Seq seq) const {
   return memory_.completed_by_all(before) >= before;
 }
 
-bool Docks::hold(const script::Head& head) {
-  for (Address at = newest_of(self_, head.seq); at != Address{}; at = landing_at(at).earlier) {
-    if (landing_at(at).head.label == head.label) return true;
-  }
-  return false;
-}
-
-Address Docks::take(Rooms& rooms, uint64_t bytes, Seq seq) {
-  return rooms.take(bytes, seq, [&] { return memory_.completed_by_all(seq - 1); });
+Address Docks::take(uint64_t bytes, Seq seq) {
+  return rooms_.take(bytes, seq, [&] { return memory_.completed_by_all(seq - 1); });
 }
 
 Address Docks::store(const script::Head& head, ByteView body) {
-  const Address crate = take(crates_, body.size(), head.seq);
+  const Address crate = take(body.size(), head.seq);
   copy_bytes(body, memory_.at(crate, body.size()).data());
   return crate;
 }
@@ -62,7 +65,7 @@ void Docks::land(const script::Head& head, Address crate) {
     throw Error(LC_ERR_FAILED, "a crate names no rank as its sender");
   RankState::Dock& dock = dock_of(self_, head.seq);
   LC_CHECK(dock.seq.load() <= head.seq);
-  const Address landing = take(landings_, sizeof(Landing), head.seq);
+  const Address landing = take(sizeof(Landing), head.seq);
   landing_at(landing) = {head, crate, newest_of(self_, head.seq)};
   dock.newest = landing;
   dock.seq = head.seq;
@@ -70,9 +73,15 @@ void Docks::land(const script::Head& head, Address crate) {
   const ByteView bytes = memory_.at(crate, head.content.bytes);
   for (uint32_t index = 0; index < memory_.local_ranks(); ++index) {
     std::atomic<bool>& wants_bell = memory_.rank_state(index).wants_bell;
-    if (wants_bell.load() && script::find_in_crate(bytes, index) && wants_bell.exchange(false))
+    if ((is_request(head) || wants_bell.load()) && find_parcel(head, bytes, index) &&
+        (is_request(head) || wants_bell.exchange(false)))
       memory_.local_process(index)->wake_engine();
   }
+}
+
+std::optional<script::Head> Docks::any_head(Seq seq) {
+  const Address newest = newest_of(self_, seq);
+  return newest == Address{} ? std::nullopt : std::optional(as_parcel(landing_at(newest).head, 0));
 }
 
 // ---- Collecting ----
@@ -82,13 +91,11 @@ void Docks::collect(Seq seq, Seen& seen, std::vector<Parcel>& parcels) {
   for (uint32_t reader = 0; reader < seen.size(); ++reader) {
     const Address newest = newest_of(reader, seq);
     for (Address at = newest; at != seen[reader]; at = landing_at(at).earlier) {
-      auto [head, crate, earlier] = landing_at(at);
-      const auto found = script::find_in_crate(memory_.at(crate, head.content.bytes), self_);
+      const auto& [head, crate, earlier] = landing_at(at);
+      const auto found = find_parcel(head, memory_.at(crate, head.content.bytes), self_);
       if (!found) continue;
-      const Rank sender = info_.layout->ranks_on(head.label.origin)[script::sender_of(head.label)];
-      head.label = script::parcel_label(*info_.layout, sender, info_.rank);
-      head.content = {found->bytes};
-      parcels.push_back({head, crate + found->offset});
+      parcels.push_back(
+          {as_parcel(head, found->bytes), crate + found->offset, route_of(head), is_request(head)});
     }
     seen[reader] = newest;
   }

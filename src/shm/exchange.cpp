@@ -13,14 +13,26 @@
 namespace lc::shm {
 
 using protocol::Complaint;
+using protocol::Purpose;
 using script::Outcome;
+using script::Route;
 
 namespace {
+
+Purpose purpose_of(const protocol::Call& call) { return static_cast<Purpose>(call.root & 63); }
 
 // Beyond this on average, parcels are better read by the cores that copy them out.
 constexpr uint64_t kMostCratedParcelBytes = scaled(64 * kKiB);
 // Beyond this many peers, it matters more that each would take a connection.
-constexpr size_t kMostDirectPeers = 64;
+constexpr size_t kMostDirectPeers = kSmallLimits ? 4 : 64;
+// Beyond this, it matters more that a relay would send a crate once more.
+constexpr uint64_t kMostRelayedBytes = scaled(64 * kKiB);
+// A search for parcels that have come passes all peers, so it should find more than one.
+constexpr uint64_t kLeastBytesCopiedAhead = scaled(64 * kKiB);
+
+bool has_root(const protocol::Call& call) {
+  return purpose_of(call) == Purpose::kGather || purpose_of(call) == Purpose::kScatter;
+}
 
 uint64_t in_lines(uint64_t bytes) { return round_up(bytes, kCacheLineBytes); }
 
@@ -48,6 +60,11 @@ std::optional<Complaint> find_local_mismatch(CommMemory& memory, const CommInfo&
   return std::nullopt;
 }
 
+bool is_merged_by_node(const protocol::Layout& layout, const protocol::Call& call) {
+  if (purpose_of(call) == Purpose::kAlltoall) return layout.node_count() - 1 > kMostDirectPeers;
+  return has_root(call) && layout.node_count() > 1 && layout.rank_count() > kMostDirectPeers;
+}
+
 // ---- Opening ----
 
 uint64_t Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
@@ -58,6 +75,7 @@ uint64_t Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
   routes_.peers.clear();
   remotes_.clear();
   parcels_seen_ = 0;
+  may_wait_for_node_ = purpose_of(call) != Purpose::kScatter || lists.sends.empty();
   uint64_t bytes = 0;
   while (!lists.empty()) {
     const Rank peer = lists.first_peer();
@@ -93,48 +111,64 @@ uint64_t Exchange::plan_shipments() {
   routes_.shipments.clear();
   cargoes_.clear();
   longest_remote_bytes_ = 0;
-  for (std::span<const uint32_t> rest = sending_order_; !rest.empty();) {
+  const auto take_next_node = [&](std::span<const uint32_t>& rest) {
     size_t count = 1;
     while (count < rest.size() && node_of(rest[count]) == node_of(rest[0])) ++count;
-    plan_shipments_to_node(std::exchange(rest, rest.subspan(count)).first(count));
-  }
+    return std::exchange(rest, rest.subspan(count)).first(count);
+  };
+  size_t nodes = 0;
+  for (std::span<const uint32_t> rest = sending_order_; !rest.empty(); take_next_node(rest))
+    ++nodes;
+  const bool is_wide = nodes > kMostDirectPeers || is_merged_by_node(layout, call_);
+  for (std::span<const uint32_t> rest = sending_order_; !rest.empty();)
+    plan_shipments_to_node(take_next_node(rest), is_wide);
   uint64_t bytes = 0;
   for (const Cargo& cargo : cargoes_) bytes += in_lines(cargo.place.bytes);
   return bytes;
 }
 
-// In an all-to-all, rank i reads the crates of rank i, so all read as much. But ranks that share
-// cores gain nothing by connections of their own, so their long parcels go to the first rank.
-void Exchange::plan_shipments_to_node(std::span<const uint32_t> remotes) {
+// Ranks that share cores gain nothing by connections of their own, unless their parcels are long.
+// All bytes of a gather or a scatter pass one link, and a relay's takes only a share of them.
+Route Exchange::choose_route(uint64_t bytes, bool has_long_parcels, bool is_wide) const {
+  if (is_wide && (bytes <= kMostRelayedBytes || has_root(call_))) return Route::kByRelays;
+  if (!info_.is_crowded() || (has_long_parcels && remotes_.size() <= kMostDirectPeers))
+    return Route::kDirect;
+  return bytes <= script::kShortParcelBytes ? Route::kByRelays : Route::kByFirstRanks;
+}
+
+// In an all-to-all, rank i reads the crates of rank i, so all read as much.
+void Exchange::plan_shipments_to_node(std::span<const uint32_t> remotes, bool is_wide) {
   const uint32_t count = remotes.size();
   uint64_t sent = 0;
   for (const uint32_t remote : remotes) sent += parcel_to(remote).bytes;
-  const protocol::Layout& layout = *info_.layout;
-  const bool has_many_peers = remotes_.size() > kMostDirectPeers;
-  const bool is_for_first =
-      info_.is_crowded() && !has_many_peers && sent > script::kShortParcelBytes;
-  const bool is_crated =
-      (count > 1 || is_for_first) && (sent <= count * kMostCratedParcelBytes || has_many_peers) &&
-      memory_.ledger().mechanisms().try_use(protocol::Mechanism::kMergedMessages);
+  const uint64_t crate_bytes = script::offset_of_entry(count) + sent;
+  const bool has_long_parcels = sent > count * kMostCratedParcelBytes;
+  Route route = choose_route(count > 1 ? crate_bytes : sent, has_long_parcels, is_wide);
+  bool is_crated = count > 1 && (!has_long_parcels || remotes_.size() > kMostDirectPeers);
+  if ((is_crated || route != Route::kDirect) &&
+      !memory_.ledger().mechanisms().try_use(protocol::Mechanism::kMergedMessages))
+    is_crated = false, route = Route::kDirect;
   if (is_crated) {
-    const Rank peer = routes_.peers[remotes[layout.local_index(info_.rank) % count]];
-    const Rank reader = is_for_first ? layout.ranks_on(layout.node_of(peer)).front() : peer;
-    routes_.shipments.push_back({reader, true});
-    cargoes_.push_back({count, {.bytes = script::offset_of_entry(count) + sent}});
+    const Rank reader = routes_.peers[remotes[info_.layout->local_index(info_.rank) % count]];
+    routes_.shipments.push_back({reader, true, route});
+    cargoes_.push_back({count, {.bytes = crate_bytes}});
   }
   for (const uint32_t remote : remotes) {
     if (!is_crated) {
-      routes_.shipments.push_back({routes_.peers[remote]});
+      routes_.shipments.push_back({routes_.peers[remote], false, route});
       cargoes_.push_back({1, parcel_to(remote)});
     }
+    remotes_[remote].shipment = cargoes_.size() - 1;
     longest_remote_bytes_ =
         std::max({longest_remote_bytes_, cargoes_.back().place.bytes, remotes_[remote].room.bytes});
   }
 }
 
 bool Exchange::has_short_shipments() const {
-  return std::ranges::any_of(
-      cargoes_, [](const Cargo& cargo) { return cargo.place.bytes <= script::kShortParcelBytes; });
+  return std::ranges::any_of(remotes_, [&](const Remote& remote) {
+    return goes_directly(remote.shipment) &&
+           cargoes_[remote.shipment].place.bytes <= script::kShortParcelBytes;
+  });
 }
 
 // It is sealed while this core has it in its cache.
@@ -247,14 +281,15 @@ bool Exchange::has_blocks() {
 }
 
 bool Exchange::copy_ahead(BlockLists lists) {
-  for (size_t peer = 0; peer < incoming_.size(); ++peer) {
+  uint64_t copied = 0;
+  for (size_t peer = 0; peer < incoming_.size() && copied < kLeastBytesCopiedAhead; ++peer) {
     const BlockLists blocks = lists.take_first_peer();
     if (!incoming_[peer].is_needed || !has_match(peer)) continue;
     unpack_parcel(memory_, *incoming_[peer].matched, blocks);
     incoming_[peer].is_needed = false;
-    return true;
+    copied += blocks.most_incoming_bytes();
   }
-  return false;
+  return copied > 0;
 }
 
 void Exchange::copy_the_rest(BlockLists lists) {
@@ -268,10 +303,35 @@ void Exchange::copy_the_rest(BlockLists lists) {
 
 // ---- The play ----
 
-bool Exchange::has_news() {
+size_t Exchange::parcels_come() const {
   const auto is_done = [rows = board()](script::RowId row) { return rows.is_done(row); };
-  const size_t parcels = std::ranges::count_if(script_->messages(), is_done);
+  return std::ranges::count_if(script_->messages(), is_done);
+}
+
+bool Exchange::has_news() {
+  const size_t parcels = parcels_come();
   return std::exchange(parcels_seen_, parcels) != parcels;
+}
+
+bool Exchange::may_ask() const {
+  return std::ranges::count(routes_.shipments, Route::kDirect, &script::Shipment::route) > 0;
+}
+
+std::vector<Rank> Exchange::peers_to_ask() const {
+  std::vector<Rank> peers;
+  for (const uint32_t remote : sending_order_) {
+    if (goes_directly(remotes_[remote].shipment) &&
+        !board().is_done(incoming_row(*script_, remote)))
+      peers.push_back(routes_.peers[remote]);
+  }
+  return peers;
+}
+
+std::optional<script::RowId> Exchange::shipment_to_repeat(script::RowId incoming) {
+  const uint32_t shipment = remotes_[incoming - incoming_row(*script_, 0)].shipment;
+  if (!goes_directly(shipment) || std::exchange(cargoes_[shipment].is_repeated, true))
+    return std::nullopt;
+  return shipment;
 }
 
 std::optional<Complaint> Exchange::finish() {

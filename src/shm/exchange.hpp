@@ -16,10 +16,15 @@
 
 #include "script/exchange_script.hpp"
 #include "script/play.hpp"
+#include "shm/entries.hpp"
 #include "shm/outbox.hpp"
 
 namespace lc::shm {
 
+// And with the same call. `seq` must not be over.
+inline bool have_all_entered(CommMemory& memory, Seq seq) {
+  return memory.is_open(seq) && Entries(memory, seq).count() == memory.local_ranks();
+}
 // For an operation that all local ranks have entered.
 inline bool exchanges_are_done(const Slot& slot) {
   return slot.exchanges_unfinished.load() == 0 && slot.exchanges_unmatched.load() == 0;
@@ -27,6 +32,10 @@ inline bool exchanges_are_done(const Slot& slot) {
 // Likewise: what is wrong between the node's own ranks, if anything.
 std::optional<protocol::Complaint> find_local_mismatch(CommMemory& memory, const CommInfo& info,
                                                        Seq seq);
+
+// Whether it is a gather, a scatter or an all-to-all in which some rank would have too many
+// connections, or be flooded. All ranks then send by first ranks.
+bool is_merged_by_node(const protocol::Layout& layout, const protocol::Call& call);
 
 class Exchange final : public script::Buffers {
  public:
@@ -50,7 +59,7 @@ class Exchange final : public script::Buffers {
 
   // Whether every parcel that has blocks for this rank is there, and matches.
   bool has_blocks();
-  // Copies out one more peer's blocks, if there are any yet. Returns whether it did.
+  // Copies out some more peers' blocks, if there are any yet. Returns whether it did.
   bool copy_ahead(BlockLists lists);
   // Once it has its blocks, or the operation has succeeded.
   void copy_the_rest(BlockLists lists);
@@ -59,6 +68,8 @@ class Exchange final : public script::Buffers {
   bool expects_frames() const { return longest_remote_bytes_ > script::kShortParcelBytes; }
   // Whether it sends anything that may be lost.
   bool has_short_shipments() const;
+  // Whether its parcels may wait for those of the node's other ranks: its peers need all of them.
+  bool may_wait_for_node() const { return may_wait_for_node_; }
 
   // ---- For the player ----
 
@@ -67,6 +78,13 @@ class Exchange final : public script::Buffers {
   script::Board board() const { return {lines_, seq_}; }
   // Whether more parcels have come since the last call.
   bool has_news();
+  size_t parcels_come() const;
+  // Whether it has sent to any peer directly, and so would have to ask for that one's parcel.
+  bool may_ask() const;
+  // Those of them whose parcels have not come, node by node.
+  std::vector<Rank> peers_to_ask() const;
+  // The row of the shipment for the peer that fills `incoming`, if that went directly. Only once.
+  std::optional<script::RowId> shipment_to_repeat(script::RowId incoming);
   // Once no row is left. It lets the node report, unless it returns what is wrong.
   std::optional<protocol::Complaint> finish();
 
@@ -92,16 +110,22 @@ class Exchange final : public script::Buffers {
     uint32_t peer;  // Its place among all peers.
     ParcelPlace room;
     BlockLists blocks;  // Until it is open.
+    uint32_t shipment = 0;
   };
   // What a shipment carries: the parcels for the next so many of `sending_order_`.
   struct Cargo {
     uint32_t parcels;
     ParcelPlace place;
     Checksum digest = kNoChecksum;
+    bool is_repeated = false;
   };
 
   uint64_t plan_shipments();
-  void plan_shipments_to_node(std::span<const uint32_t> remotes);
+  void plan_shipments_to_node(std::span<const uint32_t> remotes, bool is_wide);
+  script::Route choose_route(uint64_t bytes, bool has_long_parcels, bool is_wide) const;
+  bool goes_directly(uint32_t shipment) const {
+    return routes_.shipments[shipment].route == script::Route::kDirect;
+  }
   void pack(Cargo& cargo, bool is_crate, std::span<const uint32_t> remotes);
   ParcelPlace& parcel_to(size_t remote) { return outgoing_[remotes_[remote].peer].parcel; }
   void settle_with_local_peers();
@@ -121,6 +145,7 @@ class Exchange final : public script::Buffers {
   std::vector<uint32_t> sending_order_;  // Of the remotes.
   size_t parcels_seen_ = 0;
   uint64_t longest_remote_bytes_ = 0;
+  bool may_wait_for_node_ = false;
   std::shared_ptr<const script::Script> script_;
   mutable std::vector<script::Board::Line> lines_;
 };

@@ -16,9 +16,12 @@ class Rooms {
  public:
   static constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
 
-  // A pool has only so many blocks. So each holds `least_rooms` of the size that it is lent for.
-  Rooms(CommMemory& memory, uint64_t block_bytes, uint32_t least_rooms = 1)
-      : memory_(memory), block_bytes_(block_bytes), least_rooms_(least_rooms) {}
+  // A pool has only so many blocks. So where an operation may take any number of rooms, each of its
+  // blocks is twice as long as the one before.
+  enum class Blocks : uint8_t { kAlike, kDoubling };
+
+  Rooms(CommMemory& memory, uint64_t block_bytes, Blocks blocks = Blocks::kAlike)
+      : memory_(memory), block_bytes_(block_bytes), blocks_(blocks) {}
 
   // The room lasts until the node has committed `until`, and starts on a cache line.
   Address take(uint64_t bytes, Seq until) {
@@ -31,8 +34,9 @@ class Rooms {
     bytes = round_up(bytes, kCacheLineBytes);
     if (rest.until != until || rest.bytes < bytes) {
       if (!pool_) pool_ = &memory_.add_pool();
-      const uint64_t size = std::max(least_rooms_ * bytes, block_bytes_);
-      rest = {until, pool_->lend(memory_.file(), size, until, over()).address, size};
+      const bool doubles = blocks_ == Blocks::kDoubling && rest.until == until;
+      const uint64_t size = std::max(bytes, doubles ? 2 * rest.block_bytes : block_bytes_);
+      rest = {until, pool_->lend(memory_.file(), size, until, over()).address, size, size};
     }
     rest.bytes -= bytes;
     return std::exchange(rest.address, rest.address + bytes);
@@ -52,11 +56,12 @@ class Rooms {
     Seq until;
     Address address;
     uint64_t bytes;
+    uint64_t block_bytes;
   };
 
   CommMemory& memory_;
   uint64_t block_bytes_;
-  uint32_t least_rooms_;
+  Blocks blocks_;
   BlockPool* pool_ = nullptr;
   std::array<Rest, protocol::kWindow> rests_{};
 };

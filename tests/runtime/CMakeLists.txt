@@ -235,6 +235,15 @@ if(NOT LATECOMER_SANITIZE)
   job_test(crowded_lost_crates 5 3 "LostCrates.*" LATECOMER_TRANSPORT=tcp LATECOMER_TIMEOUT=30)
   job_test(lost_vote 2 2 "LostVote.*" LATECOMER_TRANSPORT=tcp)
 
+  set(program traffic_test)
+  add_executable(${program} job.cpp ${program}.cpp)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(${program} PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  set(patient LATECOMER_TRANSPORT=tcp LATECOMER_TIMEOUT=30 LATECOMER_PATH_SETUP=25)
+  job_test(crowded_traffic 66 33 "Traffic.OfCrowded*" ${patient})
+  job_test(crowded_traffic_of_more_ranks 165 33 "Traffic.OfCrowded*:Traffic.OfAGather*" ${patient})
+  job_test(traffic_of_datagrams 6 3 "Traffic.OfDatagrams*" ${patient} LATECOMER_DISABLE=merged-messages)
+
   # The sanitizers' own locks do not outlast a fork beside other threads.
   if(NOT LATECOMER_SANITIZE)
     set(program fork_beside_sockets_test)

@@ -37,7 +37,7 @@ class Docks : public testing::Test {
     const script::Script script = script::exchange_script(group.layout(), kLocalRanks + sender,
                                                           std::array{Rank{0}}, {&shipment, 1});
     return exchanges.land({.seq = seq, .label = script.rows()[0].label, .content = {body.size()}},
-                          body, nullptr);
+                          body);
   }
   void join(Seq seq) { exchanges.join(nullptr, {.seq = seq}, player); }
   void succeed_by_verdict(Seq seq) {
@@ -67,6 +67,15 @@ TEST_F(Docks, AreNotReadForACallThatSucceededByTheVerdict) {
   succeed_by_verdict(1);
   EXPECT_TRUE(land(1 + kWindow));
   EXPECT_TRUE(exchanges.collect().empty());
+}
+
+TEST_F(Docks, GrowForAWindowOfCratesFromEveryRank) {
+  for (Seq seq = 1; seq <= kWindow; ++seq) {
+    join(seq);
+    for (uint32_t copy = 0; copy < 2 * kLocalRanks; ++copy)
+      ASSERT_TRUE(land(seq, copy % kLocalRanks, 4000));
+  }
+  EXPECT_EQ(exchanges.collect().size(), kWindow * 2 * kLocalRanks);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // With a `send` that loses datagrams. Only the agreement's are sent on connected sockets.
 
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -151,8 +152,12 @@ TEST_F(LostParcels, AreSentAgainByAnyRank) {
 
 using LostCrates = LostDatagrams;
 
-// Every rank has a crate or a parcel for each of two other nodes.
+// Every rank has a crate or a parcel for each of two other nodes. Those are datagrams unless the
+// ranks share cores.
 TEST_F(LostCrates, AreSentAgainByAnyRank) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  EXPECT_EQ(lc_allreduce(comm.get(), &cores, &cores, sizeof cores, LC_BYTE, LC_BIT_OR), LC_OK);
   for (int loser = 0; loser < size; ++loser) {
     latecomer::Communicator fresh = comm.dup();
     const int before = datagrams;
@@ -163,7 +168,7 @@ TEST_F(LostCrates, AreSentAgainByAnyRank) {
       EXPECT_EQ(lc_alltoall(fresh.get(), in.data(), out.data(), 1, LC_FLOAT64), LC_OK);
       EXPECT_EQ(out, tabulate(size, [&](int from) { return value_of(from, rank) + call; }));
     }
-    EXPECT_GE(datagrams - before, 2);
+    EXPECT_GE(datagrams - before, CPU_COUNT(&cores) >= size ? 2 : 0);
   }
 }
 

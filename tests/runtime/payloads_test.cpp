@@ -89,7 +89,7 @@ TEST_F(Payloads, ArriveWholeAndSealedOnNodesOfAnySize) {
 // A witness of 99 nodes keeps the reports of two windows of operations.
 TEST_F(Payloads, OfManyLongReportsFitOnePool) {
   CommMemory memory({file}, std::vector<std::shared_ptr<LocalProcess>>(1), 0, DigestKey());
-  Rooms rooms(memory, kPageBytes, /*least_rooms=*/7);
+  Rooms rooms(memory, kPageBytes, Rooms::Blocks::kDoubling);
   std::set<uint64_t> places;
   for (Seq until = 1; until <= script::kAgreementsKept; ++until) {
     for (int report = 0; report < 99; ++report) places.insert(place_of(rooms.take(4200, until)));

@@ -6,6 +6,7 @@ lc_test(script
     parcel_test.cpp
     player_test.cpp
     presums_test.cpp
+    relays_test.cpp
     tree_script_test.cpp
   LINKS lc_script lc_test_support fmt::fmt-header-only)
 

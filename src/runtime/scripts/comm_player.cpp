@@ -1,8 +1,6 @@
 #include "runtime/scripts/comm_player.hpp"
 
 #include "base/clock.hpp"
-#include "base/error.hpp"
-#include "base/out_of_memory.hpp"
 #include "runtime/scripts/readers.hpp"
 #include "script/agreement_script.hpp"
 #include "script/butterfly_script.hpp"
@@ -16,17 +14,11 @@ using script::Action;
 using Answer = script::Player::Admission::Answer;
 
 constexpr uint64_t kShortBlockBytes = shm::kPageBytes;
-constexpr size_t kMostShortBlocks = 16;  // Of one operation, if its outcomes are alike.
 // For so many operations after an agreement has needed frames, its ranks drive the engine.
 constexpr Seq kFramesExpectedFor = 32;
 // After a loss, the agreement takes frames up to the next multiple of this.
 constexpr Seq kRestOfDatagrams = 1024;
 constexpr uint32_t kLooksBetweenTries = 2;
-
-// Or a crate.
-void record_parcel(shm::PathLog& paths, const char* what, const script::Head& head, NodeId peer) {
-  if (paths.enabled()) paths.record({head.comm, head.seq, what, 0, peer, 1, head.content.bytes});
-}
 
 }  // namespace
 
@@ -38,7 +30,7 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       is_reader_(is_reader(group_->layout(), group_->info.rank)),
       arena_(std::make_shared<Arena>(group_->memory)),
       sums_(memory_, group_->info),
-      short_rooms_(memory_, kShortBlockBytes, ceil_div(memory_.agreement_rows(), kMostShortBlocks)),
+      short_rooms_(memory_, kShortBlockBytes, shm::Rooms::Blocks::kDoubling),
       piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
       player_(memory_.ledger(), script::queue_of_rank(group_->local_index())),
       losses_(memory_.ledger()) {
@@ -60,15 +52,6 @@ void CommPlayer::post(Call call) {
   if (call.pieces) last_with_pieces_ = call.seq;
   if (!call.spins) last_unattended_ = call.seq;
   posted_.push(std::move(call));
-}
-
-template <typename Work>
-void CommPlayer::or_complain(Work work) noexcept {
-  try {
-    work();
-  } catch (const std::exception& error) {
-    retry_on_bad_alloc([&] { complain({LC_CAUSE_ABORTED, {group_->info.rank}, describe(error)}); });
-  }
 }
 
 // Others may have played all that was posted.
@@ -99,6 +82,7 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
       if (!plays_all && !exchanges_.are_open() && !(slots_ && slots_->plays_on())) break;
     }
     send_new_frames();
+    bell_.ring_if_due();
     advanced |= exchanges_.finish(player_);
     if (auto complaint = advanced ? std::nullopt : exchanges_.find_complaint())
       complain(std::move(*complaint));
@@ -129,12 +113,9 @@ bool CommPlayer::join_posted() {
 }
 
 void CommPlayer::join(const Call& call) {
-  // Or its board would not be free. A single node's ledger may lag.
-  LC_CHECK(call.seq <= memory_.ledger().committed() + protocol::kWindow ||
-           group_->info.single_node());
   const auto& [seq, operation, pieces, exchange, spins] = call;
   script::Play play{.comm = group_->id(), .seq = seq, .operation = operation, .carrier = this};
-  if (operation.call.kind == protocol::Kind::kHalo) exchanges_.join(exchange, play, player_);
+  if (operation.call.kind == protocol::Kind::kHalo) join_exchange(exchange, play);
   if (pieces) {
     play.script = pieces;
     play.board = memory_.board_of_pieces(seq, pieces->rows().size());
@@ -190,10 +171,7 @@ void CommPlayer::tell_others(Action action) {
 
 void CommPlayer::send(const script::Head& head, const script::Body& body,
                       std::span<const script::Send> sends) {
-  if (is_parcel(head)) record_parcel(services_.paths, "sent_halo", head, sends[0].to);
-  if (is_parcel(head) && takes_datagram(head))
-    return services_.datagrams->send(receiver_on(sends[0].to, *group_, head), head, body.bytes);
-  if (is_short_parcel(head)) last_with_frames_ = head.seq;
+  if (is_parcel(head)) return send_parcel(head, body, sends);
   if (head.label.topic != script::Topic::kAgreement) {
     return services_.carrier.send(*this, head, body, sends);
   }
@@ -268,14 +246,8 @@ void CommPlayer::look_for_mismatch() noexcept {
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
   if (memory_.ledger().frozen()) return false;
-  // A crate may have waited for room in the dock, and other ranks for it.
-  or_complain([&] {
-    receive_early();
-    take_from_crates();
-  });
-  if (!services_.datagrams) return false;
-  bool has_parcels = false;
-  or_complain([&] { has_parcels = exchanges_.look_for_losses(reliably_); });
+  const bool has_parcels = look_at_parcels();
+  if (!services_.datagrams) return has_parcels;
   if (!is_first_ || (losses_.is_settled() && posted_.empty())) return has_parcels;
   bool has_moved = false;
   or_complain([&] {
@@ -311,12 +283,12 @@ void CommPlayer::send_last_frames() noexcept {
 
 script::Player::Admission CommPlayer::admit(const script::Head& head) {
   join_posted();
-  if (is_crate(head)) return {Answer::kLater};
+  if (is_for_dock(head)) return {Answer::kLater};
   if (is_parcel(head) && exchanges_.answers_stranger(head, reliably_)) return {Answer::kUnwanted};
   const script::Player::Admission admission = player_.admit(head);
   // Only a long one that has come by itself has a digest.
   if (is_parcel(head) && admission.answer == Answer::kWanted && head.content.digest != kNoChecksum)
-    record_parcel(services_.paths, "received_halo", head, head.label.origin);
+    record_parcel("received_halo", head, head.label.origin);
   const bool is_other_call = admission.answer == Answer::kOtherCall;
   if (admission.answer == Answer::kMalformed ||
       (is_other_call &&
@@ -331,9 +303,11 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
 void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexcept {
   or_complain([&] {
     if (slots_ && SlotCarrier::is_note(head)) return slots_->receive_note(head, body);
-    if (is_parcel(head)) record_parcel(services_.paths, "received_halo", head, head.label.origin);
+    if (passes_on(head, {body})) return;
+    if (is_parcel(head) && !is_request(head))
+      record_parcel("received_halo", head, head.label.origin);
     // Of two copies, the one that came first counts.
-    receive_early();
+    if (!is_for_dock(head)) receive_early();
     if (try_to_receive(head, body, way)) return;
     if (early_count_ == early_.size()) early_.emplace_back();
     Message& message = early_[early_count_];
@@ -347,40 +321,16 @@ void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexc
 
 bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way) {
   LC_CHECK(body.size() == head.content.bytes);
-  if (is_crate(head)) {
-    bool is_new_frame = false;
-    const bool has_landed =
-        exchanges_.land(head, body, way == Way::kFrame ? &is_new_frame : nullptr);
-    if (is_new_frame) note_frame(head);
-    return has_landed;
-  }
+  if (way == Way::kFrame && is_parcel(head)) last_with_frames_ = head.seq;
+  if (is_for_dock(head)) return exchanges_.land(head, body);
   const script::Player::Admission admission = admit(head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
-  if (way == Way::kFrame && head.label.topic != script::Topic::kPieces) note_frame(head);
+  if (way == Way::kFrame && head.label.topic == script::Topic::kAgreement) note_frame(head);
   if (services_.paths.enabled() && head.label.topic == script::Topic::kAgreement)
     record("received_", head, admission.claim.row().from, group_->info.node());
   copy_bytes(body, admission.room.data());
   player_.finish(admission.claim, admission.outcome);
   return true;
-}
-
-bool CommPlayer::land(const script::Head& head, shm::Address crate) noexcept {
-  bool has_landed = true;
-  or_complain([&] {
-    has_landed = exchanges_.land(head, crate);
-    if (has_landed) record_parcel(services_.paths, "received_halo", head, head.label.origin);
-  });
-  return has_landed;
-}
-
-bool CommPlayer::take_from_crates() {
-  const std::span<const shm::Docks::Parcel> parcels = exchanges_.collect();
-  for (const auto& [head, place] : parcels) {
-    script::Player::Admission admission = admit(head);
-    admission.outcome.place = shm::place_of(place);
-    if (admission.answer == Answer::kWanted) player_.finish(admission.claim, admission.outcome);
-  }
-  return !parcels.empty();
 }
 
 // If a datagram would have done, it was lost, or its sender knows of a loss. A filter may be
@@ -389,11 +339,13 @@ bool CommPlayer::take_from_crates() {
 // entered, the datagram may lie in a late one's socket.
 void CommPlayer::note_frame(const script::Head& head) {
   last_with_frames_ = head.seq;
-  const bool may_be_unread = !is_parcel(head) &&
-                             reader_count(group_->layout(), group_->info.node()) > 1 &&
+  const bool may_be_unread = reader_count(group_->layout(), group_->info.node()) > 1 &&
                              memory_.ledger().promises().acked < head.seq;
-  if (takes_datagram(head) && !may_be_unread)
-    memory_.header().frames_through = round_up(head.seq, kRestOfDatagrams);
+  if (takes_datagram(head) && !may_be_unread) rest_datagrams(head.seq);
+}
+
+void CommPlayer::rest_datagrams(Seq seq) {
+  memory_.header().frames_through = round_up(seq, kRestOfDatagrams);
 }
 
 bool CommPlayer::receive_early() {

@@ -3,11 +3,14 @@
 // One process's player for one communicator. It turns the rank's operations into plays in the
 // node's memory, and keeps the messages that come before those.
 
+#include "base/error.hpp"
 #include "base/fifo.hpp"
+#include "base/out_of_memory.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/group.hpp"
 #include "runtime/scripts/datagram_carrier.hpp"
 #include "runtime/scripts/exchanges.hpp"
+#include "runtime/scripts/letter_bell.hpp"
 #include "runtime/scripts/losses.hpp"
 #include "runtime/scripts/slot_carrier.hpp"
 #include "runtime/watchdog.hpp"
@@ -54,6 +57,7 @@ class CommPlayer final : script::Carrier {
   CommPlayer(std::shared_ptr<const Group> group, Services services);
 
   const Group& group() const { return *group_; }
+  const std::shared_ptr<const Group>& shared_group() const { return group_; }
   // For the thread that has the engine's turn.
   const std::shared_ptr<Arena>& arena() const { return arena_; }
   // For the thread that posts the rank's operations. It needs no mutex.
@@ -114,6 +118,7 @@ class CommPlayer final : script::Carrier {
     void send(const script::Head& head, const script::Body& body,
               std::span<const script::Send> sends) override {
       from.services_.carrier.send(from, head, body, sends);
+      if (route_of(head) != script::Route::kDirect) from.note_routed(head);
     }
 
     CommPlayer& from;
@@ -123,7 +128,15 @@ class CommPlayer final : script::Carrier {
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
   template <typename Work>
-  void or_complain(Work work) noexcept;
+  void or_complain(Work work) noexcept {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      retry_on_bad_alloc([&] {
+        complain({LC_CAUSE_ABORTED, {group_->info.rank}, describe(error)});
+      });
+    }
+  }
 
   void record(std::string what, const script::Head& head, NodeId peer, NodeId receiver);
   bool takes_datagram(const script::Head& head) const;
@@ -135,12 +148,23 @@ class CommPlayer final : script::Carrier {
   const std::shared_ptr<const script::Script>& agreement_for(const protocol::Plan& plan);
   bool try_to_receive(const script::Head& head, ByteView body, Way way);
   void note_frame(const script::Head& head);
+  void rest_datagrams(Seq seq);
   bool receive_early();
-  bool take_from_crates();
   bool make_presum();
   void tell_others(script::Action action);
   void complain_of_other_call();
   void complain(protocol::Complaint complaint);
+
+  // These are in comm_player_parcels.cpp.
+  void join_exchange(shm::Exchange* exchange, const script::Play& play);
+  void record_parcel(const char* what, const script::Head& head, NodeId peer);
+  void send_parcel(script::Head head, const script::Body& body,
+                   std::span<const script::Send> sends);
+  void note_routed(const script::Head& head);
+  bool passes_on(const script::Head& head, const script::Body& body);
+  bool take_from_crates();
+  void send_parcel_again(const shm::Docks::Parcel& request);
+  bool look_at_parcels() noexcept;
 
   std::shared_ptr<const Group> group_;
   shm::CommMemory& memory_;
@@ -172,6 +196,7 @@ class CommPlayer final : script::Carrier {
   size_t early_count_ = 0;
   Losses losses_;
   Exchanges exchanges_{*group_};
+  LetterBell bell_{*group_};
   std::atomic<Seq> last_with_frames_ = 0;  // Of an agreement, to or from this process.
   Seq committed_at_look_ = Losses::kOpening;
   uint32_t looks_ = 0;                      // That have found more commits.

@@ -30,6 +30,7 @@ class DatagramCarrier {
   int fd() const { return socket_->fd(); }
   bool fits(const script::Head& head) const {
     return (head.label.topic == script::Topic::kAgreement || is_short_parcel(head)) &&
+           route_of(head) == script::Route::kDirect &&
            kWireHeadBytes + head.content.bytes <= most_bytes_;
   }
 

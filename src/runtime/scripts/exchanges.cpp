@@ -1,23 +1,14 @@
 #include "runtime/scripts/exchanges.hpp"
 
 #include "base/check.hpp"
+#include "script/crate.hpp"
 #include "shm/entries.hpp"
 
 namespace lc::runtime {
 
 namespace {
 
-// The others have gone reliably.
-struct ShortParcelsOnly final : script::Carrier {
-  explicit ShortParcelsOnly(script::Carrier& carrier) : next(carrier) {}
-
-  void send(const script::Head& head, const script::Body& body,
-            std::span<const script::Send> sends) override {
-    if (is_short_parcel(head)) next.send(head, body, sends);
-  }
-
-  script::Carrier& next;
-};
+constexpr size_t kMostAskedAtOnce = script::kShortParcelBytes / sizeof(script::CrateEntry) - 1;
 
 }  // namespace
 
@@ -62,8 +53,9 @@ void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player&
   landings_seen_ = 0;
   Joined& joined = joined_[play.seq % joined_.size()];
   joined.play = std::move(play);
-  joined.may_be_lost = exchange != nullptr && exchange->has_short_shipments();
-  if (joined.may_be_lost) last_with_short_ = last_joined_;
+  joined.exchange = exchange;
+  joined.may_ask = exchange != nullptr && exchange->may_ask();
+  joined.parcels_at_look.reset();
   joined.seen.clear();
 }
 
@@ -82,11 +74,9 @@ bool Exchanges::land(const script::Head& head, shm::Address crate) {
   return true;
 }
 
-bool Exchanges::land(const script::Head& head, ByteView body, bool* is_new) {
+bool Exchanges::land(const script::Head& head, ByteView body) {
   if (is_over(head.seq)) return true;
   if (!docks_.have_room_for(head.seq)) return false;
-  if (is_new != nullptr) *is_new = !docks_.hold(head);
-  if (is_new != nullptr && !*is_new) return true;
   docks_.land(head, docks_.store(head, body));
   return true;
 }
@@ -102,6 +92,70 @@ std::span<const shm::Docks::Parcel> Exchanges::collect() {
     if (joined.play.seq == seq) docks_.collect(seq, joined.seen, collected_);
   }
   return collected_;
+}
+
+std::optional<script::Head> Exchanges::find_unexpected_crate() {
+  const Seq seq = memory_.ledger().committed() + 1;
+  if (is_over(seq) || joined_[seq % joined_.size()].play.seq == seq) return std::nullopt;
+  return docks_.any_head(seq);
+}
+
+// ---- Losses ----
+
+bool Exchanges::is_from_peer(const script::Head& head) const {
+  const script::Play& play = joined_[head.seq % joined_.size()].play;
+  return play.seq == head.seq && play.operation == head.operation && play.script &&
+         play.script->find_message(head.label);
+}
+
+// An exchange that is not over stays while the mutex is held, and all its shipments are packed.
+std::optional<Exchanges::Repeat> Exchanges::repeat_for(const script::Head& head) {
+  const Joined& joined = joined_[head.seq % joined_.size()];
+  const script::Play& play = joined.play;
+  const auto id = joined.exchange->shipment_to_repeat(*play.script->find_message(head.label));
+  if (!id) return std::nullopt;
+  const script::Row& row = play.script->rows()[*id];
+  const script::Outcome outcome = *play.buffers->reduce(*id, row, {});
+  return Repeat{play.head_of(row, outcome.content),
+                {play.buffers->bytes_of(outcome), outcome.place},
+                row.sends,
+                play.board.is_done(*id)};
+}
+
+bool Exchanges::look_for_losses(script::Carrier& reliable) {
+  bool any = false;
+  for (Joined& joined : joined_) {
+    if (!joined.may_ask || is_over(joined.play.seq)) continue;
+    const size_t parcels = joined.exchange->parcels_come();
+    joined.may_ask = std::exchange(joined.parcels_at_look, parcels) != parcels;
+    any |= joined.may_ask;
+    if (!joined.may_ask) ask(joined.play, joined.exchange->peers_to_ask(), reliable);
+  }
+  return any;
+}
+
+void Exchanges::ask(const script::Play& play, std::span<const Rank> peers,
+                    script::Carrier& reliable) {
+  const protocol::Layout& layout = group_.layout();
+  const bool have_all_entered = shm::have_all_entered(memory_, play.seq);
+  while (!peers.empty()) {
+    const script::Shipment request{peers.front(), true, script::Route::kDetour, true};
+    const script::Send send{layout.node_of(request.reader), script::Urgency::kControl};
+    std::vector<script::CrateEntry> crate(1);
+    for (; !peers.empty() && layout.node_of(peers.front()) == send.to &&
+           crate.size() <= kMostAskedAtOnce;
+         peers = peers.subspan(1))
+      crate.push_back({layout.local_index(peers.front()), 0});
+    crate.front().bytes = crate.size() - 1;
+    const ByteView body = std::as_bytes(std::span(crate));
+    const script::Head head{.comm = play.comm,
+                            .seq = play.seq,
+                            .operation = play.operation,
+                            .label = script::shipment_label(layout, group_.info.rank, request),
+                            .votes = have_all_entered,
+                            .content = {body.size()}};
+    reliable.send(head, {body, shm::place_of(docks_.store(head, body))}, {&send, 1});
+  }
 }
 
 // ---- The end ----
@@ -129,7 +183,7 @@ bool Exchanges::finish(script::Player& player) {
 bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carrier) {
   const script::Play& joined = joined_[head.seq % joined_.size()].play;
   if (joined.seq != head.seq || joined.operation != head.operation) return false;
-  if (joined.script && joined.script->find_message(head.label)) return false;
+  if (is_from_peer(head)) return false;
   const protocol::Layout& layout = group_.layout();
   const NodeId node = head.label.origin;
   const uint32_t sender = script::sender_of(head.label);
@@ -141,27 +195,11 @@ bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carr
   carrier.send({.comm = head.comm,
                 .seq = head.seq,
                 .operation = head.operation,
-                .label = script::parcel_label(layout, group_.info.rank, stranger),
+                .label = script::shipment_label(layout, group_.info.rank,
+                                                {stranger, false, script::Route::kDetour}),
                 .ranks = memory_.local_ranks()},
                {}, {&send, 1});
   return true;
-}
-
-// A commit shows that all parcels have arrived. An open exchange stays while the mutex is held.
-bool Exchanges::look_for_losses(script::Carrier& reliable) {
-  const Seq oldest = memory_.ledger().committed() + 1;
-  if (last_with_short_ < oldest) return false;
-  if (std::exchange(at_last_look_, oldest) != oldest) return true;
-  ShortParcelsOnly carrier(reliable);
-  bool any = false;
-  for (Seq seq = oldest; seq <= last_with_short_; ++seq) {
-    auto& [play, may_be_lost, seen] = joined_[seq % joined_.size()];
-    if (play.seq != seq || !may_be_lost) continue;
-    any = true;
-    may_be_lost = !play.board.is_done(incoming_row(*play.script, 0) - 1);
-    if (!may_be_lost) script::send_again(play, carrier);
-  }
-  return any;
 }
 
 // As with calls that differ, it waits until all local ranks agree.
@@ -169,8 +207,7 @@ std::optional<protocol::Complaint> Exchanges::find_complaint() {
   const Seq seq = memory_.ledger().committed() + 1;
   if (joined_[seq % joined_.size()].play.seq != seq) return std::nullopt;
   if (mismatch_ && mismatch_->seq == seq) return mismatch_->complaint;
-  if (!memory_.is_open(seq) || shm::Entries(memory_, seq).count() < memory_.local_ranks())
-    return std::nullopt;
+  if (!shm::have_all_entered(memory_, seq)) return std::nullopt;
   return shm::find_local_mismatch(memory_, group_.info, seq);
 }
 

@@ -55,9 +55,9 @@ class Exchanges {
   bool have_mismatch() const { return mismatch_.has_value(); }
   // Compares the parcels of those that have no row left. Returns whether there were any.
   bool finish(script::Player& player);
-  // These two return false if the crate is too early. `is_new` tells that no copy has come before.
+  // These two return false if the crate is too early.
   bool land(const script::Head& head, shm::Address crate);
-  bool land(const script::Head& head, ByteView body, bool* is_new);
+  bool land(const script::Head& head, ByteView body);
   // This rank's parcels in the crates that have landed on the node since the last call.
   std::span<const shm::Docks::Parcel> collect();
   // For the engine's thread, before each turn.
@@ -66,16 +66,32 @@ class Exchanges {
   }
   // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
   bool answers_stranger(const script::Head& head, script::Carrier& carrier);
-  // If nothing has committed since the last look, it sends the open operations' short parcels once
-  // more. Returns whether any is left to look at.
+  // Of a crate that this process has landed for its oldest open call, if that is no exchange.
+  std::optional<script::Head> find_unexpected_crate();
+
+  // A message that this rank has sent directly, or is about to.
+  struct Repeat {
+    script::Head head;
+    script::Body body;
+    std::span<const script::Send> sends;
+    bool was_sent;
+  };
+  // Whether the head is that of a parcel which this rank expects, or has had.
+  bool is_from_peer(const script::Head& head) const;
+  // What this rank has for such a parcel's sender, who asks for it. Each is given only once.
+  std::optional<Repeat> repeat_for(const script::Head& head);
+  // Asks once for the parcels that an exchange lacks, if none has come since the last look. Returns
+  // whether any is left to look at.
   bool look_for_losses(script::Carrier& reliable);
   // About the oldest operation that has not committed, so that those before it succeed.
   std::optional<protocol::Complaint> find_complaint();
 
  private:
   struct Joined {
-    script::Play play;         // It may have no script.
-    bool may_be_lost = false;  // It has short parcels that have not been sent again.
+    script::Play play;  // It may have no script.
+    shm::Exchange* exchange = nullptr;
+    bool may_ask = false;
+    std::optional<size_t> parcels_at_look;
     shm::Docks::Seen seen;
   };
   struct Mismatch {
@@ -85,6 +101,7 @@ class Exchanges {
 
   shm::Address lend(Seq seq, uint64_t bytes);
   bool is_over(Seq seq) const;
+  void ask(const script::Play& play, std::span<const Rank> peers, script::Carrier& reliable);
 
   const Group& group_;
   shm::CommMemory& memory_;
@@ -99,11 +116,9 @@ class Exchanges {
   std::vector<shm::Exchange*> open_;
   size_t unfinished_ = 0;  // With those that have not been joined.
   Seq last_joined_ = 0;
-  Seq last_with_short_ = 0;
   shm::Docks docks_{memory_, group_.info};
   uint64_t landings_seen_ = 0;
   std::vector<shm::Docks::Parcel> collected_;
-  Seq at_last_look_ = 0;              // The oldest that was open.
   std::optional<Mismatch> mismatch_;  // The earliest.
 };
 

@@ -1,6 +1,7 @@
 #include "runtime/scripts/frame_carrier.hpp"
 
 #include "runtime/scripts/wire_head.hpp"
+#include "script/relays.hpp"
 #include "shm/order_of_presums.hpp"
 
 namespace lc::runtime {
@@ -9,6 +10,7 @@ namespace {
 
 using protocol::Stamp;
 using script::Head;
+using script::Route;
 using Answer = script::Player::Admission::Answer;
 
 bool has_own_body(const Head& head) {
@@ -18,6 +20,10 @@ bool has_own_body(const Head& head) {
 
 // While only short calls are open, nobody listens for a node's other ranks.
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
+  if (route_of(head) == Route::kByFirstRanks) return group.engine_of(node);
+  if (route_of(head) != Route::kDirect)
+    return group.engine_of(
+        script::next_relay(group.info.node(), node, group.layout().node_count()));
   if (is_parcel(head)) return receiver_on(node, group, head);
   if (head.label.topic == script::Topic::kAgreement) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
@@ -25,12 +31,9 @@ JobRank reader_on(NodeId node, const Group& group, const Head& head) {
 }
 
 // A letter's body lasts only until the node commits. So it must be one that the commit needs, and
-// no message of the agreement or second copy.
+// no message of the agreement.
 bool goes_by_first_rank(const Head& head, const Group& group) {
-  if (is_crate(head)) {
-    return group.info.is_crowded() && group.local_index() > 0 && has_own_body(head) &&
-           script::receiver_of(head.label) == 0;
-  }
+  if (is_parcel(head)) return group.local_index() > 0 && route_of(head) != Route::kDirect;
   const uint32_t senders = group.memory->header().link.all_ranks_send.load()
                                ? FrameCarrier::kMostSendersToARank * group.layout().fewest_ranks()
                                : 1;
@@ -43,7 +46,8 @@ std::optional<FrameCarrier::Frame> FrameCarrier::decode(ByteView bytes) {
   WireReader reader(bytes);
   const auto stamp = reader.get<Stamp>();
   if (stamp.kind != Stamp::Kind::kScript) return std::nullopt;
-  const Head head = get_head(reader);
+  Head head = get_head(reader);
+  if (route_of(head) != Route::kDirect) reader.get_into(head.goal);
   if (!reader.ok() || reader.rest().size() != (has_own_body(head) ? 0 : head.content.bytes))
     return std::nullopt;
   return Frame{stamp, head, reader.rest()};
@@ -54,26 +58,34 @@ std::optional<FrameCarrier::Frame> FrameCarrier::decode(ByteView bytes) {
 void FrameCarrier::send(CommPlayer& from, const Head& head, const script::Body& body,
                         std::span<const script::Send> sends) {
   const Group& group = from.group();
-  const Handover handover(*group.memory, group.local_index());
+  const Handover handover(group);
   const bool is_handed_over = goes_by_first_rank(head, group);
+  const bool is_copied = is_short_parcel(head) && head.label.origin != group.info.node();
   for (const script::Send& send : sends) {
     const Letter letter{head, shm::address_of(body.place), send};
     if (!is_handed_over) {
-      departures_.push_back({letter, reader_on(send.to, group, head), from.arena()});
+      departures_.push_back({letter, from.shared_group(), from.arena()});
+      if (is_copied) departures_.back().relayed.assign(body.bytes.begin(), body.bytes.end());
     } else if (!handover.post(letter)) {
       delayed_.push_back({letter, handover, group.memory});
     }
   }
+  // A player rings once for all its parcels.
+  if (is_handed_over && !is_parcel(head)) handover.ring_bell();
   has_unsent_ = !departures_.empty() || !delayed_.empty();
 }
 
 bool FrameCarrier::take_turn(protocol::Pacer& pacer) {
   bool progressed = offer_early() || !departures_.empty();
-  for (const auto& [letter, reader, arena] : departures_) pace(letter, reader, *arena, pacer);
+  for (const auto& [letter, group, arena, relayed] : departures_)
+    pace(letter, *group, *arena, pacer, relayed);
   departures_.clear();
 
   const auto is_done_with = [](const Delayed& delayed) {
-    return delayed.memory->ledger().frozen() || delayed.handover.post(delayed.letter);
+    if (delayed.memory->ledger().frozen()) return true;
+    const bool is_posted = delayed.handover.post(delayed.letter);
+    delayed.handover.ring_bell();
+    return is_posted;
   };
   progressed |= std::erase_if(delayed_, is_done_with) > 0;
   has_unsent_ = !delayed_.empty();
@@ -83,34 +95,38 @@ bool FrameCarrier::take_turn(protocol::Pacer& pacer) {
 bool FrameCarrier::collect_letters(const CommPlayer& player, protocol::Pacer& pacer) {
   const Group& group = player.group();
   bool any = false;
-  Handover(*group.memory, 0).collect([&](const Letter& letter) {
+  Handover(group).collect([&](const Letter& letter) {
     if (group.memory->ledger().frozen()) return;
     if (!is_parcel(letter.head))
       shm::show_order_of_presums(*group.memory, letter.head.seq, letter.head.operation);
-    pace(letter, reader_on(letter.send.to, group, letter.head), *player.arena(), pacer);
+    pace(letter, group, *player.arena(), pacer);
     any = true;
   });
   return any;
 }
 
 // To the pacer, a head is a message's value, and a piece its payload.
-void FrameCarrier::pace(const Letter& letter, JobRank reader, Arena& arena,
-                        protocol::Pacer& pacer) {
+void FrameCarrier::pace(const Letter& letter, const Group& group, Arena& arena,
+                        protocol::Pacer& pacer, ByteView relayed) {
   const Head& head = letter.head;
+  // A second copy or a request has become needless, and its memory may serve again.
+  if (is_parcel(head) && head.seq <= group.memory->ledger().committed()) return;
   RoomWriter writer(head_);
   writer.put(head.seq, head.operation, head.label, head.ranks, head.votes, head.content.bytes,
              head.content.form, head.content.digest);
-  Ref<SharedBlock> block = arena.view(letter.body, head.content.bytes);
+  if (route_of(head) != Route::kDirect) writer.put(letter.send.to);
   protocol::Message message{.operation = head.operation};
   if (has_own_body(head)) {
+    Ref<SharedBlock> block = arena.view(letter.body, head.content.bytes);
     block->checksum = head.content.digest;
     message.payload = std::move(block);
   } else {
-    writer.put_raw({block->data, block->bytes});
+    writer.put_raw(relayed.empty() ? group.memory->at(letter.body, head.content.bytes) : relayed);
   }
   message.annex = parts_.annex(writer.written());
   const auto urgency = message.payload ? letter.send.urgency : protocol::Urgency::kControl;
-  pacer.push(reader, head.comm, urgency, std::move(message), Stamp::Kind::kScript);
+  pacer.push(reader_on(letter.send.to, group, head), head.comm, urgency, std::move(message),
+             Stamp::Kind::kScript);
 }
 
 // ---- Receiving ----
@@ -144,7 +160,7 @@ void FrameCarrier::on_body(const net::Body& body) {
 }
 
 bool FrameCarrier::has_early_crates() const {
-  return std::ranges::any_of(early_, [](const Arrival& early) { return is_crate(early.head); });
+  return std::ranges::any_of(early_, [](const Arrival& early) { return is_for_dock(early.head); });
 }
 
 bool FrameCarrier::offer_early() {
@@ -161,7 +177,7 @@ bool FrameCarrier::offer_early() {
 // Returns false if it is still too early. An addend is summed where it lies. A result cannot come
 // before the rank has entered, so only a second copy of one is ever moved.
 bool FrameCarrier::offer(const Arrival& early) {
-  if (is_crate(early.head)) {
+  if (is_for_dock(early.head)) {
     in_use_.push_back(early);
     if (early.to->land(early.head, early.block->address)) return true;
     in_use_.pop_back();

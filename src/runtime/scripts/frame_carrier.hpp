@@ -10,8 +10,8 @@
 // piece that could leave waits for a rank that is late or computes.
 //
 // That is for links that one core cannot fill. On any other, and on shared cores, the ranks hand
-// their pieces to the first (handover.hpp), whose pacer then is the node's one limit. On shared
-// cores they do so with their long crates too.
+// their pieces to the first (handover.hpp), whose pacer then is the node's one limit. They do
+// so too with a parcel whose Route says so, and a first rank passes on those for other nodes.
 //
 // So a process exchanges pieces with one process of each neighbour in the grid, and with at most
 // kMostSendersToARank of a larger node. See journal/scripts-over-tcp.md.
@@ -58,8 +58,9 @@ class FrameCarrier final : public ProcessCarrier {
  private:
   struct Departure {
     Letter letter;
-    JobRank reader;
-    std::shared_ptr<Arena> arena;  // Keeps the node's memory mapped.
+    std::shared_ptr<const Group> group;
+    std::shared_ptr<Arena> arena;
+    Bytes relayed;  // A short parcel from another node, which lies nowhere else.
   };
   // For the first rank, but its ring was full.
   struct Delayed {
@@ -75,7 +76,8 @@ class FrameCarrier final : public ProcessCarrier {
     Ref<SharedBlock> block;
   };
 
-  void pace(const Letter& letter, JobRank reader, Arena& arena, protocol::Pacer& pacer);
+  void pace(const Letter& letter, const Group& group, Arena& arena, protocol::Pacer& pacer,
+            ByteView relayed = {});
   bool offer_early();
   bool offer(const Arrival& early);
   void release_abandoned();

@@ -1,11 +1,11 @@
 #pragma once
 
-// How a rank has its node's first rank send a piece or a crate for it, so that one pacer sees all
-// of a slow link's traffic (frame_carrier.hpp). Each rank has a ring in the node's memory, which
-// only its own process fills, and only the first rank's empties. So a paused rank holds up no
-// other.
+// How a rank has its node's first rank send a piece or a parcel for it, so that one pacer sees all
+// of a slow link's traffic, and the node needs few connections (frame_carrier.hpp). Each rank has a
+// ring in the node's memory, which only its own process fills, and only the first rank's empties.
+// So a paused rank holds up no other.
 
-#include "shm/comm_memory.hpp"
+#include "runtime/group.hpp"
 
 namespace lc::runtime {
 
@@ -19,21 +19,28 @@ struct Letter {
 // One rank's end. One thread of its process at a time may use it.
 class Handover {
  public:
-  Handover(shm::CommMemory& memory, uint32_t local_index)
-      : memory_(&memory), local_index_(local_index) {}
+  // It has room for a result for the widest usual row and as many contributions, or for a crate
+  // for every node.
+  explicit Handover(const Group& group)
+      : memory_(group.memory.get()),
+        local_index_(group.local_index()),
+        capacity_(kSmallLimits ? 2 : std::max(64U, group.layout().node_count())) {}
 
   // Returns false if the ring is full.
   [[nodiscard]] bool post(const Letter& letter) const {
     std::atomic<shm::Address>& address = memory_->rank_state(local_index_).handover;
-    if (address.load() == shm::Address{}) address = memory_->file().take(sizeof(Ring));
+    if (address.load() == shm::Address{}) address = memory_->file().take(ring_bytes());
     Ring& ring = ring_at(address);
     const uint64_t posted = ring.posted;
-    if (posted - ring.taken == ring.letters.size()) return false;
-    ring.letters[posted % ring.letters.size()] = letter;
+    if (posted - ring.taken == capacity_) return false;
+    letter_of(ring, posted) = letter;
     ring.posted = posted + 1;
+    return true;
+  }
+  // Until somebody does, the first rank looks for no letters.
+  void ring_bell() const {
     memory_->header().link.has_letters = true;
     memory_->wake_engine(0);
-    return true;
   }
 
   // For the first rank: gives `take` all ranks' letters.
@@ -46,24 +53,28 @@ class Handover {
       if (address == shm::Address{}) continue;
       Ring& ring = ring_at(address);
       for (uint64_t next = ring.taken; next < ring.posted; ring.taken = ++next)
-        take(ring.letters[next % ring.letters.size()]);
+        take(letter_of(ring, next));
     }
   }
 
  private:
+  // Its letters follow it.
   struct Ring {
     alignas(kCacheLineBytes) std::atomic<uint64_t> posted;
     alignas(kCacheLineBytes) std::atomic<uint64_t> taken;
-    // A result for the widest usual row, and as many contributions.
-    alignas(kCacheLineBytes) std::array<Letter, kSmallLimits ? 2 : 64> letters;
   };
 
+  uint64_t ring_bytes() const { return sizeof(Ring) + capacity_ * sizeof(Letter); }
   Ring& ring_at(shm::Address address) const {
-    return *reinterpret_cast<Ring*>(memory_->at(address, sizeof(Ring)).data());
+    return *reinterpret_cast<Ring*>(memory_->at(address, ring_bytes()).data());
+  }
+  Letter& letter_of(Ring& ring, uint64_t number) const {
+    return reinterpret_cast<Letter*>(&ring + 1)[number % capacity_];
   }
 
   shm::CommMemory* memory_;
   uint32_t local_index_;
+  uint32_t capacity_;
 };
 
 }  // namespace lc::runtime
