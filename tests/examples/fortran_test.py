@@ -26,6 +26,25 @@ type(lc_block) :: blocks(1)
 print *, {call}
 end
 """
+HALF_OF_A_POINTER = """use latecomer
+type particle; real(8) :: position; end type
+type, extends(particle) :: ion; real(8) :: charge; end type
+type(ion), target :: ions(2) = [ion(1, -1), ion(2, -2)]
+class(particle), pointer :: atoms(:)
+type(c_ptr) :: comm
+if (lc_init(comm) /= LC_OK) error stop
+atoms => ions
+call sum_the_first(atoms)
+if (lc_comm_free(comm) /= LC_OK) error stop
+contains
+  subroutine sum_the_first(x)
+    class(particle), pointer, intent(in) :: x(:)
+    real(8) :: sums(2)
+    if (lc_allreduce(comm, x, sums, 2, LC_FLOAT64, LC_SUM) /= LC_OK) return
+    if (any(sums /= [1, -1])) print *, "misread", sums
+  end subroutine
+end
+"""
 # Each would keep an address beyond the call that was given it.
 UNSAFE_CALLS = [
     "lc_iallreduce(comm, x, y, 2, LC_FLOAT64, LC_SUM, request)",
@@ -61,6 +80,7 @@ class WithCompiler:
     strict = ("-std=f2018", "-Wall", "-Werror")
     verdicts = (("right", 171), ("refused", 14), ("miscompiled", 3))
     copies_components = True
+    ambiguous = frozenset({"the start of a class", "a pointer", "an unlimited pointer", "the start of a component"})
 
     @classmethod
     def setUpClass(cls):
@@ -115,6 +135,10 @@ class WithCompiler:
     def test_a_part_of_a_matrix_is_told_from_the_whole(self):
         self.output_of(run_job(3, 2, self.build(self.levels[0], HERE / "parts_test.f90")))
 
+    def test_a_polymorphic_array_is_read_as_the_program_sees_it(self):
+        for output in self.play(HERE / "checks.f90", HERE / "polymorphic_test.f90"):
+            self.assertEqual(set(re.findall("refused: (.*)", output)), self.ambiguous)
+
     def test_one_wait_loses_no_halo_of_a_field(self):
         for output in self.play(HERE / "checks.f90", HERE / "two_halos.f90"):
             self.assertEqual(output.count("refused"), 18 * self.copies_components)
@@ -148,6 +172,13 @@ class GFortran(WithCompiler, ProgramTest):
     def test_the_module_does_not_compile_with_packed_types(self):
         with self.assertRaisesRegex(SyntaxError, "without_fpack_derived"):
             self.compile("-fpack-derived", "nothing", "-fsyntax-only", INCLUDE / "latecomer.f90")
+
+    @expected_to_fail
+    def test_half_of_a_polymorphic_pointer_is_not_misread(self):
+        source = self.scratch / "half.f90"
+        source.write_text(HALF_OF_A_POINTER)
+        output = self.output_of(run_job(1, 1, self.build(self.levels[0], source)))
+        promise("misread" not in output, output)
 
     def test_under_fno_automatic_the_module_has_no_static_variables(self):
         level = "-O0 -fno-automatic"
@@ -190,6 +221,7 @@ class Flang(WithCompiler, ProgramTest):
     strict = ("-std=f2018", "-Werror")
     verdicts = (("right", 188),)
     copies_components = False
+    ambiguous = frozenset()
 
 
 if __name__ == "__main__":

@@ -37,6 +37,10 @@ program module_test
   call expect(lc_wait(request, own) == LC_OK, "its wait")
   call expect(all(own == [18, 3]), "its two sums")
   call refused(lc_sum_terms(comm, many(:5), own), "must be a multiple")
+  call expect(lc_sum_terms(comm, reshape(many(:6), [3, 2]), own) == LC_OK, "a sum of each column")
+  call expect(lc_sum_terms(comm, reshape(many(:6), [2, 3]), x) == LC_OK, "a sum of a matrix")
+  call refused(lc_sum_terms(comm, reshape(many(:6), [2, 3]), own), "in(n, k) gives out(k)")
+  call refused(lc_isum_terms(comm, reshape(many(:6), [2, 1, 3]), 2, request), "in(n, k) gives out(k)")
   call refused(lc_sum_terms(comm, [1, 2], done), "must be real")
 
   many = [1, 2, 3, 4, 5, 6]
@@ -66,6 +70,23 @@ program module_test
   call expect(size(saved) == size(numbers(rank + 1::2)), "its size")
   call expect(all(saved == numbers(rank + 1::2)), "its numbers")
   call expect(lc_status_name(LC_ERR_CHECKPOINT_LOST) == "LC_ERR_CHECKPOINT_LOST", "the last status")
+  block
+    type(c_ptr) :: alone
+    type(lc_request) :: both(2)
+    integer(c_int16_t) :: short
+    logical :: told
+    call ok(lc_comm_split(comm, rank, 0, alone))
+    call ok(lc_iallreduce(alone, x, LC_SUM, both(1)))
+    call ok(lc_irestore(alone, both(2)))
+    call ok(lc_allreduce(comm, lc_wait_all(both) == LC_ERR_CHECKPOINT_LOST, told, LC_LOGICAL_OR))
+    call expect(told, "a loss beside an output that is not named, on a rank that lacks a part")
+    call ok(lc_wait_all(both, x))
+    call ok(lc_comm_free(alone))
+    short = int(rank, c_int16_t)
+    if (rank == 1) call ok(lc_broadcast(comm, short, 1))
+    if (rank /= 1) call ok(lc_broadcast(comm, short, 1, LC_INT16, 1))
+    call expect(short == 1, "a short integer, as C names it")
+  end block
   x = rank
   call expect(lc_broadcast(comm, x, 1, LC_FLOAT64, 2) == LC_OK, "broadcast")
   call expect(x == 2, "its value")

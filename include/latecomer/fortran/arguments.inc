@@ -42,11 +42,13 @@ module latecomer_arguments
   end type
   logical, parameter :: is_padded = mod(storage_size(arguments(0, 0)), 64) == 0
 
+  integer(c_int8_t), parameter :: PLAIN = 0, WITH_PARTS = 1, MAY_BE_EXTENDED = 2
   type, bind(c) :: view_axis
     integer(c_int64_t) :: extent, stride_bytes
   end type
   type, bind(c) :: array_view
-    logical(c_bool) :: given, may_be_unsized, has_parts
+    logical(c_bool) :: given, may_be_unsized
+    integer(c_int8_t) :: elements
     integer(c_int) :: rank
     type(c_ptr) :: address
     integer(c_int64_t) :: count, element_bytes
@@ -255,19 +257,19 @@ contains
       view%address = c_loc(array)
       view%may_be_unsized = size(array, kind=c_int64_t) < 0
       view%count = max(size(array, kind=c_int64_t), 0_c_int64_t)
-      if (is_flang .and. view%count > 1) call read_flangs_gaps(array, view)
+      if (is_flang .and. rank(array) > 0 .and. .not. view%may_be_unsized) &
+          call read_flangs_descriptor(array, view)
     end if
   end subroutine
 
-  recursive subroutine read_flangs_gaps(array, view)
+  recursive subroutine read_flangs_descriptor(array, view)
     type(*), intent(in), target :: array(..)
     type(array_view), intent(inout) :: view
     type(flang_descriptor), target :: descriptor
-    if (is_contiguous(array)) return
     call copy_descriptor(array, c_loc(descriptor), c_sizeof(descriptor))
     view%rank = rank(array)
     view%element_bytes = descriptor%element_bytes
-    view%has_parts = .false.
+    view%elements = PLAIN
     view%axes(:view%rank)%extent = descriptor%axes(:view%rank)%extent
     view%axes(:view%rank)%stride_bytes = descriptor%axes(:view%rank)%stride_bytes
   end subroutine
@@ -277,7 +279,6 @@ contains
   recursive subroutine read_descriptor(array, view)
     type(*), intent(in), target :: array(..)
     type(array_view), intent(inout) :: view
-    integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
     type(array_descriptor), target :: descriptor
     integer(c_intptr_t) :: span_bytes
     integer :: i
@@ -285,15 +286,12 @@ contains
     view%rank = descriptor%rank
     view%address = descriptor%address
     view%element_bytes = descriptor%element_bytes
-    view%has_parts = descriptor%type > last_plain_type
     do i = 1, view%rank
       associate (axis => descriptor%axes(i))
         view%axes(i) = view_axis(max(axis%upper - axis%lower + 1, 0_c_intptr_t), axis%stride)
       end associate
     end do
-    span_bytes = descriptor%span_bytes
-    if (span_bytes /= view%element_bytes .and. .not. sets_every_span) &
-        span_bytes = c_span(view, span_bytes)
+    call read_elements(descriptor, view, span_bytes)
 
     view%may_be_unsized = descriptor%axes(view%rank)%upper == -1
     view%count = 1
@@ -305,6 +303,32 @@ contains
     end do
     if (view%may_be_unsized) view%count = 0
     if (span_bytes < 0) view%count = -1
+    ! Whatever its size, one element that is no copy is as good as a scalar.
+    if (view%elements == MAY_BE_EXTENDED .and. view%count == 1 .and. descriptor%axes(1)%lower /= 0) &
+        view%rank = 0
+  end subroutine
+
+  ! A polymorphic array has the element size of its declared type, and the true one only as its
+  ! span. With a derived type, it thus looks like a pointer to a component. Of a polymorphic
+  ! pointer, the compiler may copy only the declared part, as it does a component.
+  recursive subroutine read_elements(descriptor, view, span_bytes)
+    type(array_descriptor), intent(in) :: descriptor
+    type(array_view), intent(inout) :: view
+    integer(c_intptr_t), intent(out) :: span_bytes
+    ! GFortran's integer, logical and real come first.
+    integer, parameter :: last_plain_type = 3, derived_type = 5, unlimited_type = 10
+    span_bytes = descriptor%span_bytes
+    view%elements = merge(WITH_PARTS, PLAIN, descriptor%type > last_plain_type)
+    if (descriptor%type == unlimited_type) view%element_bytes = span_bytes
+    if (span_bytes /= view%element_bytes .and. .not. sets_every_span) &
+        span_bytes = c_span(view, span_bytes)
+    if (descriptor%type /= derived_type .and. descriptor%type /= unlimited_type) return
+    if (descriptor%axes(1)%lower == 0) view%elements = MAY_BE_EXTENDED
+    if (descriptor%span_bytes <= view%element_bytes) return
+    if (span_bytes == view%element_bytes .and. product(view%axes(:view%rank)%extent) /= 1) return
+    view%elements = MAY_BE_EXTENDED
+    span_bytes = descriptor%span_bytes
+    view%element_bytes = span_bytes
   end subroutine
 
   ! An array is passed as the address of its descriptor, so that is what memcpy copies.

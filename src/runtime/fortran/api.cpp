@@ -137,9 +137,12 @@ lc_status wait_for_several(Arguments& arguments, const Views& views,
                            std::span<OpenRequest*> requests) {
   lc_status first = LC_OK;
   ErrorText first_text;
-  // An output that is not named must not hide a failure.
+  // The mistake of an output that is not named comes again, so it must not hide a request's error.
+  const auto weight = [](lc_status status) {
+    return status == LC_ERR_FAILED ? 2 : status == LC_ERR_ARGUMENT || status == LC_OK ? 0 : 1;
+  };
   const auto note = [&](lc_status status) {
-    if (status == LC_OK || (first == LC_ERR_FAILED && status != first)) return;
+    if (status == LC_OK || weight(status) < weight(first)) return;
     first = status;
     first_text = last_error();
   };

@@ -63,10 +63,16 @@ constexpr size_t kMostAxes = 15;
 
 // An array as the compiler has passed it.
 struct View {
+  enum class Elements : uint8_t {
+    kPlain,
+    kWithParts,      // They are complex, strings, or of a derived type.
+    kMayBeExtended,  // The program may see another size: only a count of them all confirms it.
+  };
+
   bool given;
   bool may_be_unsized;  // It is of assumed size, or else empty.
-  bool has_parts;       // Its elements are complex, strings, or of a derived type.
-  int rank;             // 0 if it is simply contiguous. The last two fields are then not set.
+  Elements elements;
+  int rank;  // 0 if it is simply contiguous. `elements` and the last two are then not set.
   std::byte* address;
   int64_t count;  // Negative if the strides cannot be trusted.
   int64_t element_bytes;

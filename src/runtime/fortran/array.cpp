@@ -55,6 +55,11 @@ void Array::require_fit(const Footprint& footprint) const {
           "to a variable first. Of a whole matrix, pass just the section that is meant");
   // With a count, an array of unknown size is trusted, as is the element that an array starts with.
   const bool trusted = element_.bytes == 0 && (view_.may_be_unsized || view_.rank == 0);
+  require(trusted || view_.rank == 0 || view_.elements != View::Elements::kMayBeExtended ||
+              footprint.bytes == 0 || footprint.bytes == bytes(),
+          "GFortran passes a polymorphic array as it does a component of a derived type, so the "
+          "count must cover it all. Pass just the section that is meant, and a pointer from within "
+          "`select type`");
   if (!trusted &&
       (footprint.may_be_longer ? bytes() < footprint.bytes : bytes() != footprint.bytes)) {
     const uint64_t unit = std::max(element_.bytes, 1);
@@ -72,7 +77,8 @@ void Array::require_fit(const Footprint& footprint) const {
 bool Array::may_stand_for_its_part(const Footprint& footprint) const {
   if (view_.rank == 0 || footprint.bytes == 0) return false;
   if (element_.bytes > 0) return view_.element_bytes != element_.bytes;
-  if (view_.rank != 2 || !view_.has_parts || footprint.bytes >= bytes()) return false;
+  if (view_.rank != 2 || view_.elements == View::Elements::kPlain || footprint.bytes >= bytes())
+    return false;
   const Axis down = view_.axes[0];
   const Axis across = view_.axes[1];
   return down.extent == 1 || across.extent == 1 ||

@@ -47,6 +47,7 @@ lc_type type_of(const Arguments& arguments) {
   if (arguments.type != Arguments::kTypeOfArray || element.category == kAny)
     return static_cast<lc_type>(arguments.type);
   if (arguments.function >= Function::kBroadcast) {
+    if (element == Element{kInteger, 2}) return LC_INT16;
     const lc_op any_op = element.category == kLogical ? LC_LOGICAL_OR : LC_SUM;
     return type_to_reduce(element, any_op).value_or(LC_BYTE);
   }
@@ -64,6 +65,13 @@ std::vector<Item> items_of(const View& view) {
   std::vector<Item> items(view.count);
   array.pack(all, reinterpret_cast<std::byte*>(items.data()));
   return items;
+}
+
+// Whether some of its last axes, or none, have `count` elements. A vector may be divided at will.
+bool has_last_axes_of(const View& view, int64_t count) {
+  int64_t product = 1;
+  for (int axis = view.rank; axis-- > 0 && product != count;) product *= view.axes[axis].extent;
+  return view.rank < 2 || product == count;
 }
 
 // The blocks of one side of a halo, each with its part of the array.
@@ -222,6 +230,9 @@ struct Preparation {
     require(sums > 0 && sums < kMostElements, "the number of sums must be known, and at least 1");
     const uint64_t terms = in.known_bytes() / element.bytes;
     require(terms % sums == 0, "the number of terms must be a multiple of that of the sums");
+    require(has_last_axes_of(views.in, sums),
+            "the terms' last axis must count the sums: in(n, k) gives out(k). For in(k, n), pass "
+            "transpose(in)");
     prepare_sum_terms(request, comm,
                       {input(start_of_array(in.known_bytes())), terms / sums,
                        output(element, start_of_array(sums * element.bytes)),
