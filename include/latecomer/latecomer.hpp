@@ -91,6 +91,9 @@ constexpr std::optional<lc_type> find_type() {
   if (std::is_same_v<T, float>) return LC_FLOAT32;
   if (std::is_integral_v<T> && sizeof(T) == 4) return std::is_signed_v<T> ? LC_INT32 : LC_UINT32;
   if (std::is_integral_v<T> && sizeof(T) == 8) return std::is_signed_v<T> ? LC_INT64 : LC_UINT64;
+  if (std::is_same_v<T, int16_t>) return LC_INT16;
+  if (std::is_same_v<T, uint16_t>) return LC_UINT16;
+  if (std::is_same_v<T, int8_t>) return LC_INT8;
   if (std::is_same_v<T, uint8_t> || std::is_same_v<T, std::byte>) return LC_BYTE;
   if (std::is_same_v<T, Indexed<double>>) return LC_FLOAT64_INDEX;
   if (std::is_same_v<T, Indexed<float>>) return LC_FLOAT32_INDEX;
@@ -101,11 +104,7 @@ constexpr std::optional<lc_type> find_type() {
 
 template <typename T>
 constexpr lc_type type_of() {
-  // These three are moved as LC_BYTE, as a rank in C must know.
-  constexpr std::optional<lc_type> kType = std::is_same_v<T, int8_t>     ? LC_INT8
-                                           : std::is_same_v<T, int16_t>  ? LC_INT16
-                                           : std::is_same_v<T, uint16_t> ? LC_UINT16
-                                                                         : find_type<T>();
+  constexpr std::optional<lc_type> kType = find_type<T>();
   static_assert(kType.has_value(), "Latecomer cannot reduce elements of this type");
   return *kType;
 }
@@ -139,14 +138,16 @@ using LastingLike = Lasting<Element<Range>>;
 }  // namespace detail
 
 // A collective in flight. Its buffers belong to the library until it is over, so dropping a
-// request waits for it; any failure then shows in the communicator's next call. But if an exception
+// request waits for it; any failure then shows in the communicator's next call, and a lost
+// checkpoint in its next `agree` or `restored`. But if an exception
 // drops it and it does not end promptly, its communicator is aborted: the ranks that it lacks may
 // be waiting for this one elsewhere. Once a request has thrown, it throws the same at every call.
 class [[nodiscard]] Request {
  public:
   Request() = default;
-  Request(lc_comm* comm, lc_request* request)
-      : request_(request, Drop{comm, std::uncaught_exceptions()}) {}
+  // If it is dropped, `untold` gets the text of a lost checkpoint.
+  Request(lc_comm* comm, lc_request* request, std::shared_ptr<std::string> untold = nullptr)
+      : request_(request, Drop{comm, std::uncaught_exceptions(), std::move(untold)}) {}
 
   void wait() {
     lc_request* request = request_.release();
@@ -192,23 +193,28 @@ class [[nodiscard]] Request {
 
     lc_comm* comm;
     int exceptions_at_start;
+    std::shared_ptr<std::string> untold;
     void operator()(lc_request* request) const {
-      if (std::uncaught_exceptions() > exceptions_at_start) end_promptly(request);
-      lc_wait(&request);
+      const lc_status status = std::uncaught_exceptions() > exceptions_at_start
+                                   ? end_promptly(request)
+                                   : lc_wait(&request);
+      if (status == LC_ERR_CHECKPOINT_LOST && untold) *untold = lc_last_error();
     }
 
     // One exception may drop requests of many communicators, and their waits must not add up.
     // Nothing tells one exception from the next, so this goes by when the thread last gave up.
-    void end_promptly(lc_request*& request) const {
+    lc_status end_promptly(lc_request* request) const {
       using Clock = std::chrono::steady_clock;
       thread_local Clock::time_point impatient_until;
       const std::chrono::duration<double> patience = kPromptly;
       int done = 1;
-      lc_wait_for(&request, Clock::now() < impatient_until ? 0 : patience.count(), &done);
-      if (done != 0) return;
+      lc_status status =
+          lc_wait_for(&request, Clock::now() < impatient_until ? 0 : patience.count(), &done);
+      if (done != 0) return status;
       lc_comm_abort(comm);
-      lc_wait(&request);
+      status = lc_wait(&request);
       impatient_until = Clock::now() + kPromptly;
+      return status;
     }
   };
 
@@ -382,7 +388,10 @@ class Communicator {
     lc_comm* part = make(lc_comm_split, color, key);
     return part != nullptr ? std::optional(Communicator(part)) : std::nullopt;
   }
-  void agree() { check(lc_comm_agree(get())); }
+  void agree() {
+    check(lc_comm_agree(get()));
+    tell_of_a_lost_checkpoint();
+  }
   void await_verdict() { check(lc_comm_await_verdict(get())); }
   void abort() { check(lc_comm_abort(get())); }
   void dump(int fd) { check(lc_comm_dump(get(), fd)); }
@@ -516,8 +525,14 @@ class Communicator {
   Request isave(Part&& part) {
     return start(lc_isave, std::ranges::data(part), std::span(part).size_bytes());
   }
-  Request irestore() { return start(lc_irestore); }
+  Request irestore() {
+    untold_ = std::make_shared<std::string>();
+    lc_request* request = nullptr;
+    check(lc_irestore(get(), &request));
+    return {get(), request, untold_};
+  }
   Checkpoint restored() const {
+    tell_of_a_lost_checkpoint();
     lc_checkpoint given{};
     check(lc_restored(get(), &given));
     return {given.ranks, {given.parts, given.part_count}};
@@ -606,6 +621,7 @@ class Communicator {
   }
   void save(const std::ranges::contiguous_range auto& part) { isave(part).wait(); }
   Checkpoint restore() {
+    untold_.reset();
     check(lc_restore(get()));
     return restored();
   }
@@ -657,6 +673,11 @@ class Communicator {
 
   void check(lc_status status) const { detail::check(status, get()); }
 
+  void tell_of_a_lost_checkpoint() const {
+    if (untold_ && !untold_->empty())
+      throw Error(LC_ERR_CHECKPOINT_LOST, std::exchange(*untold_, {}));
+  }
+
   template <typename Function, typename... Arguments>
   Request start(Function function, Arguments... arguments) {
     lc_request* request = nullptr;
@@ -672,6 +693,7 @@ class Communicator {
   }
 
   std::unique_ptr<lc_comm, Free> comm_;
+  std::shared_ptr<std::string> untold_;  // Of the latest restore.
 };
 
 }  // namespace latecomer

@@ -198,6 +198,33 @@ TEST_F(CppApi, NarrowIntegersKeepTheirSignAndWrap) {
   EXPECT_EQ(comm.allreduce(uint16_t{UINT16_MAX}), UINT16_MAX + 1 - size);
 }
 
+TEST_F(CppApi, MovesNarrowIntegersByTheirTypes) {
+  const auto expect_match = [&](auto value, lc_type type) {
+    decltype(value) got = rank == 0 ? value : 0;
+    if (rank == 0) comm.broadcast(std::span(&got, 1), 0);
+    if (rank != 0) {
+      EXPECT_EQ(lc_broadcast(comm.get(), &got, 1, type, 0), LC_OK);
+    }
+    EXPECT_EQ(got, value);
+  };
+  expect_match(int8_t{-1}, LC_INT8);
+  expect_match(int16_t{-2}, LC_INT16);
+  expect_match(uint16_t{3}, LC_UINT16);
+}
+
+TEST_F(CppApi, ADroppedRestoreTellsOfItsLostCheckpointOnce) {
+  comm.save(std::vector{rank});
+  latecomer::Communicator alone = *comm.split(rank, 0);
+  std::ignore = alone.irestore();
+  try {
+    alone.agree();
+    ADD_FAILURE() << "nothing has told of it";
+  } catch (const latecomer::Error& error) {
+    EXPECT_EQ(error.status(), LC_ERR_CHECKPOINT_LOST);
+  }
+  alone.agree();
+}
+
 TEST_F(CppApi, MovesElementsAsRanksInCDo) {
   std::vector<float> values(size, rank + 0.5F);
   float last = rank + 0.5F;
