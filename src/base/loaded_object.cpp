@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <exception>
 
 #include "base/loader_walks.hpp"
 
@@ -27,39 +28,44 @@ std::span<LoadedObject::Symbol> in_gnu_hash(const uint32_t* table, LoadedObject:
 
 }  // namespace
 
-// The callback allocates nothing: the C library aborts if it lacks memory to pass an exception on.
+// No exception passes the C library, which aborts if it lacks the memory for that.
+void LoadedObject::for_each(const std::function<void(const LoadedObject&)>& visit) {
+  std::exception_ptr thrown;
+  auto step = [&](const dl_phdr_info& info) {
+    try {
+      visit(LoadedObject(info));
+    } catch (...) {
+      thrown = std::current_exception();
+    }
+    return thrown ? 1 : 0;
+  };
+  const auto lock = lock_for_walk();
+  dl_iterate_phdr([](dl_phdr_info* info, size_t,
+                     void* each) { return (*static_cast<decltype(step)*>(each))(*info); },
+                  &step);
+  if (thrown) std::rethrow_exception(thrown);
+}
+
+std::vector<std::string> LoadedObject::paths_of(bool (*is_wanted)(const LoadedObject&)) {
+  std::vector<std::string> paths;
+  for_each([&](const LoadedObject& object) {
+    if (is_wanted(object)) paths.emplace_back(object.path());
+  });
+  return paths;
+}
+
 std::vector<LoadedObject> LoadedObject::all() {
   std::vector<LoadedObject> objects;
-  const auto add = [](dl_phdr_info* info, size_t, void* list) {
-    auto& found = *static_cast<decltype(objects)*>(list);
-    if (found.size() == found.capacity()) return 1;
-    found.push_back(LoadedObject(*info));
-    return 0;
-  };
-  const auto walk = [&] {
-    const auto lock = lock_for_walk();
-    return dl_iterate_phdr(add, &objects);
-  };
-  while (walk() != 0) {
-    objects.clear();
-    objects.reserve(4 * objects.capacity() + 4);
-  }
+  for_each([&](const LoadedObject& object) { objects.push_back(object); });
   return objects;
 }
 
 std::optional<LoadedObject> LoadedObject::holding(const void* address) {
-  struct Search {
-    const void* address;
-    std::optional<LoadedObject> found;
-  } search{address};
-  const auto look = [](dl_phdr_info* info, size_t, void* context) {
-    auto& [sought, found] = *static_cast<Search*>(context);
-    if (const LoadedObject object(*info); object.holds(sought)) found = object;
-    return found ? 1 : 0;
-  };
-  const auto lock = lock_for_walk();
-  dl_iterate_phdr(look, &search);
-  return search.found;
+  std::optional<LoadedObject> found;
+  for_each([&](const LoadedObject& object) {
+    if (!found && object.holds(address)) found = object;
+  });
+  return found;
 }
 
 // The linker has turned these offsets into addresses, unless it could not write them.

@@ -3,8 +3,10 @@
 #include <link.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -20,6 +22,13 @@ class LoadedObject {
     void*& target;
   };
 
+  // In the linker's order. Another thread's dlclose waits meanwhile, so `visit` must not call
+  // dlopen or dlsym, and what it keeps must be a copy.
+  static void for_each(const std::function<void(const LoadedObject&)>& visit);
+  // Those for which that returns true.
+  static std::vector<std::string> paths_of(bool (*is_wanted)(const LoadedObject&));
+  // The first is the program. The others last only while the caller holds the linker's lock, as
+  // a constructor does.
   static std::vector<LoadedObject> all();
   static std::optional<LoadedObject> holding(const void* address);
 

@@ -193,10 +193,9 @@ bool has_started_mpi(void* library) {
 }
 
 // Python loads it out of the reach of RTLD_DEFAULT.
-bool is_a_started_mpi(const LoadedObject& object) {
-  if (std::strstr(object.path(), "libmpi") == nullptr) return false;
+bool is_a_started_mpi(const std::string& path) {
   const std::unique_ptr<void, int (*)(void*)> library(
-      ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD), ::dlclose);
+      ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD), ::dlclose);
   return library && has_started_mpi(library.get());
 }
 
@@ -209,9 +208,10 @@ bool calls_mpi_init(const LoadedObject& program) {
 
 // Not one into which a library has merely brought MPI. Under --max-restarts it cannot be started.
 bool is_an_mpi_program() {
-  const std::vector<LoadedObject> objects = LoadedObject::all();
-  return has_started_mpi(RTLD_DEFAULT) || std::ranges::any_of(objects, is_a_started_mpi) ||
-         (!is_restartable() && calls_mpi_init(objects.front()));
+  const std::vector<std::string> mpis = LoadedObject::paths_of(
+      [](const LoadedObject& object) { return std::strstr(object.path(), "libmpi") != nullptr; });
+  return has_started_mpi(RTLD_DEFAULT) || std::ranges::any_of(mpis, is_a_started_mpi) ||
+         (!is_restartable() && calls_mpi_init(LoadedObject::all().front()));
 }
 
 // A rank's programs may have been started without the file, and only some of them need it.

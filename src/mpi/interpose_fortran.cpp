@@ -1,6 +1,7 @@
 // A Fortran program calls only its MPI's Fortran library, which calls the shim. A linker that works
 // `--as-needed` would see no use for the shim, and drop it without a word. So the shim defines one
 // Fortran procedure that every program calls, under each name that compilers give it.
+// Only references that were bound before the shim hid those names (redirection.cpp) come here.
 
 #include "mpi/real_mpi.hpp"
 

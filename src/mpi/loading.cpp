@@ -9,12 +9,16 @@
 #include <dlfcn.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
 #include "mpi/redirection.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/unreached_wrappers.hpp"
+
+// NOLINTNEXTLINE(readability-identifier-naming, bugprone-reserved-identifier)
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_init();
 
 namespace lc::mpi {
 
@@ -29,7 +33,10 @@ void require_first_place() {
   const bool hook_is_ours = shim_library().holds(::dlsym(RTLD_DEFAULT, "__gmon_start__"));
   for (const LoadedObject& object : LoadedObject::all()) {
     if (!object.asks_to_be_first() || is_a_shim(object)) continue;
-    if (hook_is_ours && !may_call_mpi(object)) continue;
+    const bool links_others = std::ranges::any_of(object.needed(), [](std::string_view name) {
+      return !name.starts_with("libc.") && !name.starts_with("ld-");
+    });
+    if (hook_is_ours && !names_mpi_or_dlsym(object) && !links_others) continue;
     std::fprintf(stderr,
                  "latecomer: '%s' is linked with -z initfirst, but the shim must be initialised "
                  "first, or it may miss sums. Link that library without the option, or the program "
@@ -43,6 +50,8 @@ void require_first_place() {
 [[gnu::constructor(101)]] void when_loaded(int /*count*/, char** /*arguments*/, char** variables) {
   const bool is_first = environ == nullptr && variables != nullptr;
   if (is_first) environ = variables;
+  // Unlike the other sanitizers, a program's ThreadSanitizer does not start at its first use.
+  if (__tsan_init != nullptr) __tsan_init();
   is_constructed = true;
   require_first_place();
   redirect_mpi(is_first);

@@ -116,6 +116,8 @@ bool mpi_has(std::string_view name, const Functions& functions) {
 void hide_what_mpi_lacks(const LoadedObject& shim, const Functions& functions) {
   std::set<const void*> hidden;
   for (LoadedObject::Symbol& symbol : shim.exported_symbols()) {
+    // These are for the static linker (interpose_fortran.cpp), and would hide a plug-in's own.
+    if (std::string_view(shim.name_of(symbol)).starts_with("mpi_finalize")) shim.hide(symbol);
     if (!is_of_mpi(shim.name_of(symbol)) || mpi_has(shim.name_of(symbol), functions)) continue;
     hidden.insert(shim.address_of(symbol));
     shim.hide(symbol);

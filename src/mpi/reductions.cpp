@@ -5,6 +5,7 @@
 #include <cfloat>
 
 #include "base/error.hpp"
+#include "base/float_traps.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/session.hpp"
 
@@ -148,6 +149,7 @@ bool mpi_sums_as_long_double(MPI_Datatype datatype) {
     return !has_more_digits_than_long_double(datatype);
   static const std::array<long double, 2> term{1.5};
   std::array<long double, 2> sum = term;
+  const MaskedFloatTraps masked;  // As a quadruple number, the term is subnormal.
   PMPI_Reduce_local(term.data(), sum.data(), 1, datatype, MPI_SUM);
   return sum[0] == 3;
 }

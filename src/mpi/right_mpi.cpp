@@ -27,9 +27,7 @@ const bootstrap::MpisLauncher& launcher() {
 }
 
 // It is kept, as MPI is. An interpreter may not have made the symbols global.
-void* handle_of(const LoadedObject& object) {
-  return ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD);
-}
+void* handle_of(const char* path) { return ::dlopen(path, RTLD_LAZY | RTLD_NOLOAD); }
 
 }  // namespace
 
@@ -56,17 +54,17 @@ LoadedObject mpi_library_in(void* handle) {
 void require_our_mpi() {
   launcher();
   const LoadedObject shim = shim_library();
-  const std::string_view brought = mpi_library_in(handle_of(shim)).path();
+  const std::string_view brought = mpi_library_in(handle_of(shim.path())).path();
   const bool brought_serves = brought == mpi_library_in(RTLD_DEFAULT).path();
   // The standard interface may be a layer over another.
-  const std::optional<MpiKind> beneath = native_mpi_kind_of(handle_of(shim));
-  for (const LoadedObject& object : LoadedObject::all()) {
-    const auto kind = defines_mpi(object) ? mpi_kind_of(handle_of(object)) : std::nullopt;
-    if (kind == kOurKind && brought_serves && object.path() != brought) {
+  const std::optional<MpiKind> beneath = native_mpi_kind_of(handle_of(shim.path()));
+  for (const std::string& path : LoadedObject::paths_of(defines_mpi)) {
+    const auto kind = mpi_kind_of(handle_of(path.c_str()));
+    if (kind == kOurKind && brought_serves && path != brought) {
       refuse(
           fmt::format("this program's MPI is {}, but the shim has put {} in its place. Build the "
                       "shim against the program's MPI",
-                      object.path(), brought));
+                      path, brought));
     }
     if (!kind || kind == kOurKind || kind == beneath) continue;
     refuse(fmt::format("this program's MPI needs liblatecomer-{}.so instead of {}",
@@ -75,7 +73,7 @@ void require_our_mpi() {
 }
 
 void require_job_of_one() {
-  const bool speaks_pmi = native_mpi_kind_of(handle_of(shim_library())) != MpiKind::kOpenMpi;
+  const bool speaks_pmi = native_mpi_kind_of(handle_of(shim_library().path())) != MpiKind::kOpenMpi;
   const std::optional<std::string> objection = launcher().objection(speaks_pmi);
   if (!objection) return;
   refuse(

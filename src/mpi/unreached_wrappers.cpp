@@ -18,36 +18,32 @@ namespace {
 constinit std::atomic<int> open_sessions = 0;  // The world counts as one.
 constinit std::atomic<uint64_t> loads_checked = 0;
 
+// The linker loads all that the program itself links before anything that only the shim does.
+bool shim_may_have_moved(const LoadedObject& mpi) {
+  const std::vector<std::string_view> linked = LoadedObject::all().front().needed();
+  bool is_behind = false;
+  bool has_moved = true;
+  LoadedObject::for_each([&](const LoadedObject& object) {
+    is_behind |= object.path() == mpi.path();
+    if (is_behind && std::ranges::count(linked, object.soname()) > 0) has_moved = false;
+  });
+  return has_moved;
+}
+
 // The calls of MPI's C library, which are those that have a profiling name. Its Fortran libraries
 // and its components define other names that begin with MPI.
-class MpisCalls {
- public:
+struct MpisCalls {
   MpisCalls() {
-    for (const LoadedObject::Symbol& symbol : library_.exported_symbols()) {
-      const std::string_view name = library_.name_of(symbol);
+    for (const LoadedObject::Symbol& symbol : library.exported_symbols()) {
+      const std::string_view name = library.name_of(symbol);
       if (name.starts_with("PMPI") && symbol.st_shndx != SHN_UNDEF)
-        names_.insert({name, name.substr(1)});
+        names.insert({name, name.substr(1)});
     }
   }
 
-  const LoadedObject& library() const { return library_; }
-
-  // One that `object` defines, but that the linker finds elsewhere. Or null. A serial library's
-  // stand-ins pass no call on, and so wrap nothing.
-  const char* unreached_in(const LoadedObject& object) const {
-    if (is_a_shim(object) || defines_mpi(object)) return nullptr;
-    for (const LoadedObject::Symbol& symbol : object.exported_symbols()) {
-      const char* name = object.name_of(symbol);
-      if (symbol.st_shndx != SHN_UNDEF && is_of_mpi(name) && names_.contains(name) &&
-          !object.holds(::dlsym(RTLD_DEFAULT, name)))
-        return may_call_mpi(object) ? name : nullptr;
-    }
-    return nullptr;
-  }
-
- private:
-  LoadedObject library_ = mpi_library_in(RTLD_DEFAULT);
-  std::set<std::string_view> names_;
+  LoadedObject library = mpi_library_in(RTLD_DEFAULT);
+  bool may_have_moved = shim_may_have_moved(library);
+  std::set<std::string_view> names;
 };
 
 const MpisCalls& mpis_calls() {
@@ -55,19 +51,42 @@ const MpisCalls& mpis_calls() {
   return *only;
 }
 
+struct Definition {
+  std::string path;
+  std::string call;
+  void* address;
+};
+
+void add_definitions(const LoadedObject& object, std::vector<Definition>& definitions) {
+  if (is_a_shim(object) || defines_mpi(object)) return;
+  const size_t before = definitions.size();
+  for (const LoadedObject::Symbol& symbol : object.exported_symbols()) {
+    const char* name = object.name_of(symbol);
+    if (symbol.st_shndx != SHN_UNDEF && is_of_mpi(name) && mpis_calls().names.contains(name))
+      definitions.push_back({object.path(), name, object.address_of(symbol)});
+  }
+  if (definitions.size() > before && !mpis_calls().may_have_moved && !names_mpi_or_dlsym(object))
+    definitions.resize(before);
+}
+
 // The linker appends what it loads, so the new objects are the last.
 void check_new_objects() {
-  const std::vector<LoadedObject> objects = LoadedObject::all();
-  const uint64_t loads = objects.front().loads_so_far();
-  const auto first_new = objects.end() - std::min<uint64_t>(loads - loads_checked, objects.size());
-  const auto mpi = std::ranges::find(objects, mpis_calls().library().path(), &LoadedObject::path);
-  for (const LoadedObject& object : std::span(std::max(first_new, mpi), objects.end())) {
-    const char* call = mpis_calls().unreached_in(object);
-    if (call == nullptr) continue;
+  uint64_t loads = 0;
+  uint64_t objects_left = 0;
+  bool is_behind = false;
+  std::vector<Definition> definitions;
+  LoadedObject::for_each([&](const LoadedObject& object) {
+    if (loads == 0) LoadedObject::for_each([&](const LoadedObject&) { ++objects_left; });
+    loads = object.loads_so_far();
+    is_behind |= object.path() == mpis_calls().library.path();
+    if (objects_left-- <= loads - loads_checked && is_behind) add_definitions(object, definitions);
+  });
+  for (const auto& [path, call, address] : definitions) {
+    if (::dlsym(RTLD_DEFAULT, call.c_str()) == address) continue;
     std::fprintf(stderr,
                  "latecomer: '%s' wraps %s, but comes behind MPI, where no call reaches it. "
-                 "Preload it before the shim\n",
-                 object.path(), call);
+                 "Preload it before the shim. If it only stands in for MPI, preload %s\n",
+                 path.c_str(), call.c_str(), mpis_calls().library.path());
     // Within dlopen, exit would run the destructors of libraries that are not yet constructed.
     std::fflush(stdout);
     std::_Exit(EXIT_FAILURE);
@@ -75,36 +94,13 @@ void check_new_objects() {
   loads_checked = loads;
 }
 
-bool refers_to(const LoadedObject& object, bool (*is_wanted)(std::string_view)) {
-  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
-    return is_wanted(object.name_of(reference.symbol));
-  });
-}
-
-// Itself, and all that it links, if only through others.
-std::vector<LoadedObject> with_its_libraries(const LoadedObject& object) {
-  std::vector<LoadedObject> found{object};
-  std::vector<LoadedObject> others = LoadedObject::all();
-  for (size_t next = 0; next < found.size(); ++next) {
-    for (const std::string_view name : found[next].needed()) {
-      const auto library = std::ranges::find_if(others, [&](const LoadedObject& other) {
-        return other.soname() == name || std::string_view(other.path()).ends_with(name);
-      });
-      if (library == others.end()) continue;
-      found.push_back(*library);
-      others.erase(library);
-    }
-  }
-  return found;
-}
-
 }  // namespace
 
-// Only its own dlsym counts, since OpenMP's library has one, and serial solvers link that.
-bool may_call_mpi(const LoadedObject& object) {
-  const auto looks_up = [](std::string_view name) { return name == "dlsym" || name == "dlvsym"; };
-  const auto calls_mpi = [](const LoadedObject& each) { return refers_to(each, is_of_mpi); };
-  return refers_to(object, looks_up) || std::ranges::any_of(with_its_libraries(object), calls_mpi);
+bool names_mpi_or_dlsym(const LoadedObject& object) {
+  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
+    const std::string_view name = object.name_of(reference.symbol);
+    return is_of_mpi(name) || name == "dlsym" || name == "dlvsym";
+  });
 }
 
 void start_refusing_wrappers() {

@@ -1,6 +1,10 @@
 #include "base/loaded_object.hpp"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
 
 namespace {
 int allocations_left = -1;  // No limit.
@@ -38,6 +42,21 @@ TEST(LoadedObjects, AreAllListedOrTheLackOfMemoryIsThrown) {
   size_t count = 0;
   for (const link_map* each = _r_debug.r_map; each != nullptr; each = each->l_next) ++count;
   EXPECT_EQ(objects.size(), count);
+}
+
+TEST(LoadedObjects, StayWhileTheyAreVisited) {
+  void* library = dlopen("libanl.so.1", RTLD_NOW);
+  ASSERT_NE(library, nullptr);
+  std::atomic<bool> is_closed = false;
+  std::jthread closer;
+  LoadedObject::for_each([&](const LoadedObject& object) {
+    if (object.soname() != "libanl.so.1") return;
+    closer = std::jthread([&] { is_closed = dlclose(library) == 0; });
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    EXPECT_FALSE(is_closed);
+    EXPECT_FALSE(object.exported_symbols().empty());
+  });
+  ASSERT_TRUE(closer.joinable());
 }
 
 }  // namespace

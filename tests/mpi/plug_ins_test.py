@@ -162,6 +162,34 @@ class PlugIns:
         self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", "-Wl,--as-needed")
         self.assert_refused(self.job_behind("", self.folder / "caller"), "thin.so' wraps MPI_Barrier")
 
+    def test_also_if_it_leaves_it_to_a_helper_to_look_mpi_up(self):
+        helper = self.library_of("helper.so", "#include <dlfcn.h>\nvoid* find(char* name) { return dlsym(0, name); }")
+        wrapper = self.library_of("thin.so", 'void* find(char*); int MPI_Finalize(void) { return ((int (*)(void))find("PMPI_Finalize"))(); }',
+                                  *helper)
+        self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", *wrapper)
+        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", "-Wl,--as-needed")
+        self.assert_refused(self.job_behind("", self.folder / "caller"), "thin.so' wraps MPI_Finalize")
+
+    def test_stand_ins_that_the_shim_would_displace_are_refused_unless_mpi_is_preloaded(self):
+        self.library_of("serial.so", "int MPI_Finalize(void) { return 0; }")
+        script = "CDLL(folder + 'serial.so'); mpi.MPI_Init(None, None); mpi.MPI_Finalize()"
+        self.assert_refused(self.interpret(script), f"/{self.mpi_library()}")
+        self.output_of(self.interpret(script, self.mpi_library()))
+
+    def test_a_plug_ins_own_stand_in_for_fortrans_finalize_does_not_end_mpi(self):
+        stand_in = self.library_of("stand_in.so", "void mpi_finalize_(int* code) { *code = 7; }")
+        self.library_of("solver.so", "void mpi_finalize_(int*); int solve(void) { int code; mpi_finalize_(&code); return code; }",
+                        *stand_in)
+        script = "mpi.MPI_Init(None, None); print('code', CDLL(folder + 'solver.so').solve()); mpi.MPI_Finalize()"
+        self.assertEqual(self.output_of(self.interpret(script)).count("7"), 3)
+
+    def test_a_program_may_be_built_with_clangs_thread_sanitizer(self):
+        clang = shutil.which("clang-16") or self.skipTest("needs clang-16")
+        self.output_of(run("env", f"OMPI_CC={clang}", f"MPICH_CC={clang}", f"mpicc.{self.mpi}", "-fsanitize=thread",
+                           HERE / "first_sum.c", "-o", self.folder / "sanitized"))
+        finished = self.job_behind("", "env", "TSAN_OPTIONS=report_bugs=0", "UCX_MEM_EVENTS=no", self.folder / "sanitized")
+        self.assertEqual(self.output_of(finished).count("total 3\n"), 3)
+
     def test_also_if_mpi_comes_first_without_the_shim(self):
         self.assert_refused(self.job_of_a_wrapped_library(program_options=["-Wl,--no-as-needed"]))
 
