@@ -12,6 +12,7 @@ function(lc_mpi_shim name title)
   add_library(latecomer-${name} SHARED
     allocations.cpp
     backlog.cpp
+    bystanders.cpp
     call_bytes.cpp
     carried_sum.cpp
     collectives.cpp
@@ -21,6 +22,7 @@ function(lc_mpi_shim name title)
     float_sum.cpp
     fortran_requests.cpp
     group_calls.cpp
+    held_handlers.cpp
     intercepted_call.cpp
     interpose_collectives.cpp
     interpose_files.cpp

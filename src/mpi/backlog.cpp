@@ -24,19 +24,24 @@ Queue& queue() {
 // While MPI tests a round it may poll a file's request, which makes calls through the shim.
 thread_local bool is_starting_rounds = false;
 
+struct StartingRounds {
+  StartingRounds() { is_starting_rounds = true; }
+  ~StartingRounds() { is_starting_rounds = false; }
+};
+
 // In its communicator's order. Ranks may start a persistent request before or after any other call.
 bool has_a_place(const CarriedSum& sum) { return !sum.is_persistent(); }
 
 }  // namespace
 
-void Backlog::add(std::shared_ptr<CarriedSum> sum) {
+void Backlog::add(std::shared_ptr<CarriedSum> sum, bool at_once) {
   sum->in_backlog = true;
   {
     const std::lock_guard lock(queue().mutex);
     queue().sums.push_back(std::move(sum));
     has_sums = true;
   }
-  start_rounds(blocked_threads > 0 ? SIZE_MAX : kMostRounds);
+  start_rounds(at_once || blocked_threads > 0 ? SIZE_MAX : kMostRounds, /*collects=*/!at_once);
 }
 
 bool Backlog::holds(MPI_Comm comm, bool counts_barriers) {
@@ -44,7 +49,7 @@ bool Backlog::holds(MPI_Comm comm, bool counts_barriers) {
   const std::lock_guard lock(queue().mutex);
   return std::ranges::any_of(queue().sums, [&](const auto& sum) {
     return sum->comm() == comm && has_a_place(*sum) &&
-           (counts_barriers || sum->has_rounds_to_start());
+           (counts_barriers ? sum->has_calls_of_mpi_to_start() : sum->has_rounds_to_start());
   });
 }
 
@@ -53,20 +58,29 @@ void Backlog::advance_while_it_holds(MPI_Comm comm) {
   while (holds(comm, /*counts_barriers=*/false) && !LossAlarm::instance().has_sounded()) advance();
 }
 
-void Backlog::start_rounds(size_t most) {
+void Backlog::enter_agreements(const Communicator& comm) {
+  if (is_starting_rounds) return;
+  const std::lock_guard lock(queue().mutex);
+  const StartingRounds starting;
+  for (const auto& sum : queue().sums) {
+    if (sum->agreeing().get() == &comm) sum->enter_agreement();
+  }
+}
+
+void Backlog::start_rounds(size_t most, bool collects) {
   if (is_starting_rounds) return;
   // The holder may be waiting for a lock of MPI's that this thread has.
   const auto lock = forbids_progress ? std::unique_lock(queue().mutex, std::try_to_lock)
                                      : std::unique_lock(queue().mutex);
   if (!lock) return;
-  is_starting_rounds = true;
+  const StartingRounds starting;
   std::vector<MPI_Comm> held_up;
   auto& sums = queue().sums;
   for (auto next = sums.begin(); next != sums.end();) {
     const auto entry = next++;
     CarriedSum& sum = **entry;
     if (has_a_place(sum) && std::ranges::count(held_up, sum.comm()) > 0) continue;
-    sum.advance(most);
+    sum.advance(most, collects);
     if (sum.has_started_all()) {
       sum.in_backlog = false;
       sums.erase(entry);
@@ -75,7 +89,6 @@ void Backlog::start_rounds(size_t most) {
     }
   }
   has_sums = !sums.empty();
-  is_starting_rounds = false;
 }
 
 }  // namespace lc::mpi

@@ -1,6 +1,7 @@
 #include "mpi/carried_sum.hpp"
 
 #include "base/error.hpp"
+#include "mpi/held_handlers.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/ulfm.hpp"
@@ -45,11 +46,8 @@ int agree_on(Exponents& exponents, const FloatSum& sum) {
   return MPI_SUCCESS;
 }
 
-int close_blocking(const FloatSum& sum) {
-  if (!sum.has_bystanders) return LC_REAL(Barrier)(sum.comm);
-  char nothing = 0;  // MPI skips a broadcast without data.
-  return LC_REAL(Bcast)(&nothing, 1, MPI_CHAR, sum.root.value(), sum.comm);
-}
+// Of one number, which no rank adds or gets.
+FloatSum empty_sum_on(MPI_Comm comm) { return {.comm = comm, .ranks = 1, .count = 1}; }
 
 std::string text_of(int code) {
   char text[MPI_MAX_ERROR_STRING] = {};
@@ -76,16 +74,26 @@ int CarriedSum::run(const FloatSum& sum, bool closes) {
     if (code != MPI_SUCCESS) return code;
     self.deliver(round);
   }
-  if (const int code = closes ? close_blocking(sum) : MPI_SUCCESS; code != MPI_SUCCESS) return code;
+  const int code = closes ? LC_REAL(Barrier)(sum.comm) : MPI_SUCCESS;
+  if (code != MPI_SUCCESS) return code;
   if (self.error_) throw Error(LC_ERR_ARGUMENT, *self.error_);
   return MPI_SUCCESS;
 }
 
 // A bystander does nothing in a blocking call, but must count the nonblocking ones as the rest do.
-CarriedSum::CarriedSum(const FloatSum& sum) : CarriedSum(sum, slots_for(sum, std::nullopt)) {
+CarriedSum::CarriedSum(const FloatSum& sum, std::shared_ptr<Communicator> agreeing)
+    : CarriedSum(sum, slots_for(sum, std::nullopt)) {
   sum.require_host_buffers();
   if (sum.has_bystanders) slots_in_round_ = slots_->size();
-  if (!sum.has_bystanders) barrier_state_ = Barrier::kDue;
+  if (!agreeing || agreeing->disposition() != Disposition::kTaken) return;
+  agreeing_ = std::move(agreeing);
+  vote_ = Vote::kDue;
+}
+
+CarriedSum::CarriedSum(MPI_Comm comm, MPI_Request programs_call)
+    : CarriedSum(empty_sum_on(comm), slots_for(empty_sum_on(comm), std::nullopt)) {
+  lay_out_next().request = programs_call;
+  under_way_.swap(idle_);
 }
 
 // The handles are not kept for the next sum, because the end of a session may end them.
@@ -105,7 +113,7 @@ CarriedSum::~CarriedSum() {
     return;
   }
   if (persistent_) LC_REAL(Request_free)(&idle_.front().request);
-  if (persistent_ && !sum_.has_bystanders) LC_REAL(Request_free)(&barrier_);
+  if (persistent_) LC_REAL(Request_free)(&barrier_);
   PMPI_Op_free(&add_);
   PMPI_Type_free(&slot_type_);
 }
@@ -119,12 +127,16 @@ int CarriedSum::call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More.
 }
 
 int CarriedSum::make_persistent() {
-  Round& round = lay_out_next();
-  int code = call_mpi(LC_REAL_NEWER(Reduce_init), LC_REAL_NEWER(Allreduce_init), round,
-                      MPI_INFO_NULL, &round.request);
-  if (code == MPI_SUCCESS && !sum_.has_bystanders)
-    code = LC_REAL_NEWER(Barrier_init)(sum_.comm, MPI_INFO_NULL, &barrier_);
+  int code = MPI_SUCCESS;
+  if (has_rounds_to_start()) {
+    Round& round = lay_out_next();
+    code = call_mpi(LC_REAL_NEWER(Reduce_init), LC_REAL_NEWER(Allreduce_init), round, MPI_INFO_NULL,
+                    &round.request);
+  }
+  idle_.splice(idle_.end(), under_way_);
+  if (code == MPI_SUCCESS) code = LC_REAL_NEWER(Barrier_init)(sum_.comm, MPI_INFO_NULL, &barrier_);
   barrier_state_ = Barrier::kOver;
+  vote_ = Vote::kNone;
   persistent_ = code == MPI_SUCCESS;
   return code;
 }
@@ -133,7 +145,8 @@ void CarriedSum::rewind() {
   if (!has_ended() || mpi_code_ != MPI_SUCCESS)
     throw Error(LC_ERR_ARGUMENT, "this persistent sum has lost a rank; free it");
   next_slot_ = 0;
-  if (!sum_.has_bystanders) barrier_state_ = Barrier::kDue;
+  barrier_state_ = Barrier::kDue;
+  if (agreeing_) vote_ = Vote::kDue;
   error_.reset();
 }
 
@@ -198,11 +211,40 @@ void CarriedSum::give_up(int mpi_code) {
   idle_.splice(idle_.end(), under_way_);
 }
 
-void CarriedSum::advance(size_t most) {
+void CarriedSum::refuse_agreement() {
+  Vote due = Vote::kDue;
+  vote_.compare_exchange_strong(due, Vote::kToRefuse);
+}
+
+void CarriedSum::enter_agreement() {
+  if (error_) refuse_agreement();
+  Vote found = Vote::kDue;
+  if (vote_.compare_exchange_strong(found, Vote::kGiven)) {
+    lc_request* request = nullptr;
+    if (lc_ibarrier(agreeing_->library(), &request) != LC_OK) {
+      error_ = lc_last_error();
+      vote_ = Vote::kRefused;
+    }
+    agreement_ = request;
+  } else if (found == Vote::kToRefuse) {
+    vote_ = Vote::kRefused;
+    // Under ULFM, the loss or the revocation reaches the others by itself.
+    if (!Ulfm::is_on() || mpi_code_ == MPI_SUCCESS) lc_comm_abort(agreeing_->library());
+  }
+}
+
+void CarriedSum::collect() {
   while (!under_way_.empty() && has_succeeded(under_way_.front().request)) {
     deliver(under_way_.front());
     idle_.splice(idle_.begin(), under_way_, under_way_.begin());
   }
+  if (under_way_.empty() && barrier_state_ == Barrier::kUnderWay && has_succeeded(barrier_))
+    barrier_state_ = Barrier::kOver;
+}
+
+void CarriedSum::advance(size_t most, bool collects) {
+  const HeldHandlers held(owes_handler_);
+  if (collects) collect();
   try {
     while (has_rounds_to_start() && under_way_.size() < most) start_next();
   } catch (const std::exception& error) {
@@ -212,8 +254,7 @@ void CarriedSum::advance(size_t most) {
   }
   if (has_rounds_to_start() || (!under_way_.empty() && most != SIZE_MAX)) return;
   if (barrier_state_ == Barrier::kDue) start_barrier();
-  if (barrier_state_ == Barrier::kUnderWay && has_succeeded(barrier_))
-    barrier_state_ = Barrier::kOver;
+  if (barrier_state_ == Barrier::kOver || most == SIZE_MAX) enter_agreement();
 }
 
 }  // namespace lc::mpi

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "mpi/bystanders.hpp"
 
 namespace lc::mpi {
 
@@ -170,9 +171,10 @@ MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_
 MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
                    MPI_Comm comm, MPI_Request* request) {
   const ReductionCall call{Call::kReduce, in, out, counts_of(count), {type, op}, comm, root};
-  return take_or_carry(call, request, [&](InterceptedCall& intercepted) {
+  const MaybeStatus code = take_or_carry(call, request, [&](InterceptedCall& intercepted) {
     return take_reduce(intercepted, in, out, count, type, op, root);
   });
+  return code || !must_be_closed(call) ? code : reduce_and_close(call, request);
 }
 
 MaybeStatus bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,

@@ -231,13 +231,14 @@ void Communicator::revoke() {
 
 void Communicator::pass_revocation_to(MPI_Comm copy) const {
   static const bool mpi_revokes = kOurKind == MpiKind::kOpenMpi && find_newer("Comm_is_revoked");
+  if (copy == comm_) return;
   int revoked = revoked_ ? 1 : 0;
   if (mpi_revokes && !is_freed()) LC_REAL_NEWER(Comm_is_revoked)(comm_, &revoked);
   if (revoked != 0) LC_REAL_NEWER(Comm_revoke)(copy);
 }
 
 int Communicator::raise(const std::string& text) const {
-  return raise_on(is_freed() ? MPI_COMM_WORLD : comm_, text);
+  return raise_on(handle_for_errors(), text);
 }
 
 int Communicator::raise_failure(const std::string& text) const {
@@ -245,7 +246,12 @@ int Communicator::raise_failure(const std::string& text) const {
   if ((Ulfm::is_on() || revoked_) && Session::current()) lc_comm_failure(library_, &failure);
   if (failure.cause != LC_CAUSE_LOST && failure.cause != LC_CAUSE_ABORTED) return raise(text);
   const int code = Ulfm::code_for(failure.cause, is_freed() ? MPI_COMM_NULL : comm_);
-  return call_handler(is_freed() ? MPI_COMM_WORLD : comm_, code, text);
+  return call_handler(handle_for_errors(), code, text);
+}
+
+std::shared_ptr<Communicator> known_as(MPI_Comm comm) {
+  Session* session = Session::current();
+  return session ? session->directory().find(comm) : nullptr;
 }
 
 bool is_fatal(MPI_Errhandler handler) {

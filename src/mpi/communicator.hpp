@@ -64,9 +64,10 @@ class Communicator {
   void note_freed() { freed_ = true; }
   // Fails the library's communicator on all ranks, and those of its persistent sums. Thread-safe.
   void revoke();
-  // Revokes `copy` if any member has revoked this one.
+  // Revokes `copy`, if that is another, once any member has revoked this one.
   void pass_revocation_to(MPI_Comm copy) const;
 
+  MPI_Comm handle_for_errors() const { return is_freed() ? MPI_COMM_WORLD : comm_; }
   // Each calls the error handler, and returns the code for the program. The second is for a call
   // that the library has failed.
   int raise(const std::string& text) const;
@@ -93,6 +94,9 @@ class Communicator {
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;
 };
+
+// Null outside the world's life, when the program's free would go unnoticed.
+std::shared_ptr<Communicator> known_as(MPI_Comm comm);
 
 // Whether it ends the job.
 bool is_fatal(MPI_Errhandler handler);

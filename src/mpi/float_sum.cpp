@@ -69,6 +69,12 @@ bool has_valid_buffers(const ReductionCall& call, const Groups& groups, const Sh
 
 }  // namespace
 
+bool ReductionCall::has_bystanders() const {
+  const std::optional<Groups> groups = root ? groups_of(comm) : std::nullopt;
+  return groups && groups->inter != 0 &&
+         (is_in_roots_group(*root) ? groups->own_size : groups->other_size) > 1;
+}
+
 std::optional<FloatSum> FloatSum::of(const ReductionCall& call) {
   if (call.type_and_op.op != MPI_SUM) return std::nullopt;
   const std::optional<Reduction> reduction = reduction_of(call.type_and_op.datatype, LC_SUM);
@@ -81,8 +87,7 @@ std::optional<FloatSum> FloatSum::of(const ReductionCall& call) {
 
   FloatSum sum{call.comm, groups->inter != 0, std::max(groups->own_size, groups->other_size),
                call.root};
-  sum.has_bystanders =
-      sum.inter && call.root && (share.adds ? groups->other_size : groups->own_size) > 1;
+  sum.has_bystanders = call.has_bystanders();
   int element_bytes = 0;
   PMPI_Type_size(call.type_and_op.datatype, &element_bytes);
   if (reduction) sum.type = reduction->type;

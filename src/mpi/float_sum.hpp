@@ -20,6 +20,8 @@ inline Counts counts_of(int64_t count) {
 
 // The arguments of any of the four reductions.
 struct ReductionCall {
+  bool has_bystanders() const;  // See bystanders.hpp.
+
   Call call;
   const void* in;
   void* out;
@@ -45,8 +47,7 @@ struct FloatSum {
   bool inter = false;
   int ranks = 0;  // Of the larger group, if there are two.
   std::optional<int> root;
-  // Whether some ranks pass MPI_PROC_NULL for the root. Their other arguments may be anything, so
-  // they cannot tell how many calls of MPI the rest make.
+  // Those cannot tell how many calls of MPI the rest make.
   bool has_bystanders = false;
 
   lc_type type = LC_FLOAT64;

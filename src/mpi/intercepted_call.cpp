@@ -55,8 +55,9 @@ bool InterceptedCall::accept(int64_t bytes) {
   if (!fails && (!require(is_chosen, chosen) || !require(found == Disposition::kTaken, found)))
     return false;
   disposition_ = Disposition::kTaken;
-  // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.
-  session_->keep_mpi_moving();
+  Backlog::enter_agreements_on(comm());
+  // The rank that comes last never waits, and so never gets to the hook.
+  request_ ? session_->nudge_mpi() : session_->keep_mpi_moving();
   if (const Duration waited = wait_clock.take(); waited > Duration(0)) {
     const MaskedFloatTraps masked;
     lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());
@@ -72,11 +73,12 @@ bool InterceptedCall::accept(int64_t bytes) {
 // Where the library has a communicator, two of its barriers enclose the sum. After the first, no
 // rank waits in MPI for one that never came. After the second, all have their result.
 int InterceptedCall::carry_blocking(const FloatSum& sum) const {
-  Communicator* comm = session_ ? session_->directory().find(sum.comm).get() : nullptr;
+  const std::shared_ptr<Communicator> comm = known_as(sum.comm);
   if (comm && comm->disposition() == Disposition::kNotSetUp) comm->set_up(/*has_deadline=*/true);
   if (comm && comm->set_up_error()) return comm->raise(*comm->set_up_error());
   if (!comm || comm->disposition() != Disposition::kTaken)
     return LC_BLOCKING(CarriedSum::run(sum, /*closes=*/true));
+  Backlog::enter_agreements_on(*comm);
   const auto barrier = [&] {
     return lc_barrier(comm->library()) == LC_OK ? MPI_SUCCESS
                                                 : comm->raise_failure(lc_last_error());
@@ -95,9 +97,7 @@ int InterceptedCall::carry_blocking(const FloatSum& sum) const {
   return code;
 }
 
-MaybeStatus InterceptedCall::carry(const FloatSum& sum,
-                                   const std::shared_ptr<CarriedSum>& restarted,
-                                   const std::shared_ptr<Communicator>& copied) {
+MaybeStatus InterceptedCall::carry(const FloatSum& sum) {
   const Disposition chosen =
       process_.choice().disposition(call_, Case::kExactSum, sum.chosen_bytes);
   carried_ = chosen == Disposition::kTaken;
@@ -108,16 +108,11 @@ MaybeStatus InterceptedCall::carry(const FloatSum& sum,
   try {
     if (!request_) return carry_blocking(sum);
     *request_ = MPI_REQUEST_NULL;
-    if (restarted) restarted->rewind();
-    const auto pending = std::make_shared<Pending>();
-    pending->carrier = sum.comm;
-    pending->copied = session_ ? copied : nullptr;  // Otherwise its free would go unnoticed.
-    pending->carried = restarted ? restarted : std::make_shared<CarriedSum>(sum);
-    *request_ = process_.requests().add(pending);
-    Backlog::add(pending->carried);
+    const std::shared_ptr<Communicator> known = known_as(sum.comm);
+    *request_ = process_.requests().start(std::make_shared<CarriedSum>(sum, known), known);
     return MPI_SUCCESS;
   } catch (const std::exception& error) {
-    return (persistent_ ? raise_for_request : raise_on)(sum.comm, error.what());
+    return raise_on(sum.comm, error.what());
   }
 }
 

@@ -72,10 +72,10 @@ class InterceptedCall {
   bool may_be_carried() const {
     return disposition_ == Disposition::kDatatype || disposition_ >= Disposition::kHuge;
   }
-  // Unless the choice leaves it out. `restarted` is null, or the sum as a persistent request.
-  // For `copied`, see Pending.
-  MaybeStatus carry(const FloatSum& sum, const std::shared_ptr<CarriedSum>& restarted = nullptr,
-                    const std::shared_ptr<Communicator>& copied = nullptr);
+  // Unless the choice leaves it out.
+  MaybeStatus carry(const FloatSum& sum);
+  // The start of a persistent sum, which the choice includes.
+  void note_carried() { carried_ = true; }
 
  private:
   bool accept(int64_t bytes);

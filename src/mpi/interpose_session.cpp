@@ -39,10 +39,15 @@ int construct(MPI_Comm parent, const MPI_Comm* made, Constructor constructor,
 
 // For a communicator on which the shim may make no call yet.
 template <typename Constructor>
-int copy(MPI_Comm parent, const MPI_Comm* made, Constructor constructor) {
-  const int code = lc::mpi::watch_over(constructor);
-  if (code == MPI_SUCCESS) lc::mpi::note_copy(parent, *made);
-  return code;
+int copy(MPI_Comm parent, const MPI_Comm* made, const MPI_Request* request,
+         Constructor constructor) {
+  return lc::mpi::watch_over([&] {
+    const int code = constructor();
+    if (code != MPI_SUCCESS) return code;
+    lc::mpi::note_copy(parent, *made);
+    if (request) Process::instance().requests().add_copy(*request, parent);
+    return code;
+  });
 }
 
 int destruct(MPI_Comm* comm, int (*destructor)(MPI_Comm*)) {
@@ -80,8 +85,6 @@ LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) 
   require_our_mpi();
   lc::mpi::start_refusing_wrappers();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
-  if (code == MPI_SUCCESS && (!provided || *provided == MPI_THREAD_MULTIPLE))
-    lc::mpi::Backlog::note_threads();
   return code == MPI_SUCCESS ? Session::start() : code;
 }
 
@@ -204,23 +207,24 @@ LC_INTERPOSE_NEWER(Intercomm_create_from_groups, MPI_Group own, int leader, MPI_
 }
 
 LC_INTERPOSE(Comm_idup, MPI_Comm comm, MPI_Comm* made, MPI_Request* request) {
-  return copy(comm, made, [&] { return LC_REAL(Comm_idup)(comm, made, request); });
+  return copy(comm, made, request, [&] { return LC_REAL(Comm_idup)(comm, made, request); });
 }
 
 LC_INTERPOSE_NEWER(Comm_idup_with_info, MPI_Comm comm, MPI_Info hints, MPI_Comm* made,
                    MPI_Request* request) {
-  return copy(comm, made,
+  return copy(comm, made, request,
               [&] { return LC_REAL_NEWER(Comm_idup_with_info)(comm, hints, made, request); });
 }
 
 #ifndef OPEN_MPI
 LC_INTERPOSE_EXTENSION(Stream_comm_create, MPI_Comm comm, int stream, MPI_Comm* made) {
-  return copy(comm, made, [&] { return LC_REAL_NEWER(Stream_comm_create)(comm, stream, made); });
+  return copy(comm, made, nullptr,
+              [&] { return LC_REAL_NEWER(Stream_comm_create)(comm, stream, made); });
 }
 
 LC_INTERPOSE_EXTENSION(Stream_comm_create_multiplex, MPI_Comm comm, int count, int streams[],
                        MPI_Comm* made) {
-  return copy(comm, made, [&] {
+  return copy(comm, made, nullptr, [&] {
     return LC_REAL_NEWER(Stream_comm_create_multiplex)(comm, count, streams, made);
   });
 }

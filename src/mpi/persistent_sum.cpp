@@ -1,11 +1,25 @@
 #include "mpi/persistent_sum.hpp"
 
 #include "mpi/blocking_call.hpp"
+#include "mpi/bystanders.hpp"
 #include "mpi/carried_sum.hpp"
 
 namespace lc::mpi {
 
 namespace {
+
+// `rewound()` gives the sum, or throws.
+template <typename Rewound>
+int start_carried(MPI_Comm comm, const std::shared_ptr<Communicator>& programs,
+                  MPI_Request* request, Rewound rewound) {
+  try {
+    *request =
+        Process::instance().requests().start(rewound(), Session::current() ? programs : nullptr);
+    return MPI_SUCCESS;
+  } catch (const std::exception& error) {
+    return raise_for_request(comm, error.what());
+  }
+}
 
 class PersistentSum : public Persistent {
  public:
@@ -21,19 +35,18 @@ class PersistentSum : public Persistent {
   int set_up() {
     disposition_ = lease();
     if (disposition_ == Disposition::kTaken) return MPI_SUCCESS;
-    restarted_ = std::make_shared<CarriedSum>(sum_);
+    restarted_ = std::make_shared<CarriedSum>(sum_, own_comm_);
     if (restarted_->has_one_round()) return restarted_->make_persistent();
     restarted_.reset();
     // MPI_Comm_dup would run the callbacks of the program's attributes.
     MPI_Comm copy = MPI_COMM_NULL;
     const int code = LC_REAL(Comm_split)(programs_comm_, 0, 0, &copy);
     if (code == MPI_SUCCESS) sum_.comm = copy;
-    if (Session* session = Session::current()) copied_ = session->directory().find(programs_comm_);
     return code;
   }
 
   int start(MPI_Request* request) override {
-    if (disposition_ == Disposition::kTaken && !Session::current())
+    if (own_comm_ && own_comm_->library() && !Session::current())
       return raise_on(MPI_COMM_WORLD, "a persistent sum cannot start this late in MPI_Finalize");
     return LC_METERED(kTaken, sum_.in.size(), take_or_carry(request));
   }
@@ -41,16 +54,20 @@ class PersistentSum : public Persistent {
  private:
   int take_or_carry(MPI_Request* request) const {
     InterceptedCall intercepted(call_, own_comm_, disposition_, request, type_and_op_);
-    return *(intercepted.open() ? take(intercepted) : intercepted.carry(sum_, restarted_, copied_));
+    if (intercepted.open()) return *take(intercepted);
+    intercepted.note_carried();
+    return start_carried(sum_.comm, programs_, request, [&] {
+      if (restarted_) restarted_->rewind();
+      return restarted_ ? restarted_ : std::make_shared<CarriedSum>(sum_, own_comm_);
+    });
   }
 
+  // A sum of a type that the library lacks needs it for its agreement.
   Disposition lease() {
+    if (programs_)
+      own_comm_ = Communicator::for_one_request(programs_, Session::current()->request_pool());
     if (sum_.format) return Disposition::kDatatype;
-    Session* session = Session::current();
-    if (!session) return Disposition::kNoWorld;
-    own_comm_ = Communicator::for_one_request(session->directory().find(programs_comm_),
-                                              session->request_pool());
-    return own_comm_->disposition();
+    return own_comm_ ? own_comm_->disposition() : Disposition::kNoWorld;
   }
 
   MaybeStatus take(InterceptedCall& intercepted) const {
@@ -71,9 +88,41 @@ class PersistentSum : public Persistent {
   MPI_Comm programs_comm_;
   Disposition disposition_ = Disposition::kNoWorld;
   std::shared_ptr<Communicator> own_comm_;
-  std::shared_ptr<Communicator> copied_;
+  std::shared_ptr<Communicator> programs_ = known_as(programs_comm_);
   std::shared_ptr<CarriedSum> restarted_;
 };
+
+// A reduce beside bystanders that is no carried sum.
+class ClosedReduce : public Persistent {
+ public:
+  explicit ClosedReduce(ReductionCall call) : call_(std::move(call)) {}
+
+  int set_up() { return init_reduce_and_close(call_, reduce_); }
+
+  int start(MPI_Request* request) override {
+    return start_carried(comm, programs_, request, [&] {
+      reduce_->rewind();
+      return reduce_;
+    });
+  }
+
+ private:
+  ReductionCall call_;
+  std::shared_ptr<Communicator> programs_ = known_as(call_.comm);
+  std::shared_ptr<CarriedSum> reduce_;
+};
+
+template <typename Kind>
+int set_up(const std::shared_ptr<Kind>& persistent, MPI_Comm comm, MPI_Request* request) {
+  Requests& requests = Process::instance().requests();
+  const int code = block_in_mpi([&] {
+    requests.finish_copies(comm);
+    const int made = persistent->set_up();
+    requests.finish_copies();
+    return made;
+  });
+  return code != MPI_SUCCESS ? code : requests.add(persistent, comm, request);
+}
 
 }  // namespace
 
@@ -83,12 +132,11 @@ MaybeStatus make_persistent_sum(const ReductionCall& call, MPI_Request* request)
   try {
     *request = MPI_REQUEST_NULL;
     const std::optional<FloatSum> sum = FloatSum::of(call);
-    if (!sum || process.choice().disposition(call.call, Case::kExactSum, sum->chosen_bytes) !=
-                    Disposition::kTaken)
-      return std::nullopt;
-    const auto persistent = std::make_shared<PersistentSum>(call, *sum);
-    const int code = LC_BLOCKING(persistent->set_up());
-    return code != MPI_SUCCESS ? code : process.requests().add(persistent, call.comm, request);
+    if (sum && process.choice().disposition(call.call, Case::kExactSum, sum->chosen_bytes) ==
+                   Disposition::kTaken)
+      return set_up(std::make_shared<PersistentSum>(call, *sum), call.comm, request);
+    if (!must_be_closed(call)) return std::nullopt;
+    return set_up(std::make_shared<ClosedReduce>(call), call.comm, request);
   } catch (const std::exception& error) {
     return raise_on(call.comm, error.what());
   }

@@ -8,6 +8,9 @@
 //   1. a communicator of the library's to itself, on which it is taken;
 //   2. a persistent request of MPI's, which carries it, if it has one round;
 //   3. a communicator of MPI's to itself, on which it is carried.
+//
+// One of a type that the library lacks keeps the first for its agreement, and goes on to the
+// others.
 
 #include "mpi/intercepted_call.hpp"
 

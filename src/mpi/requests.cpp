@@ -5,6 +5,7 @@
 
 #include "mpi/carried_sum.hpp"
 #include "mpi/loss_alarm.hpp"
+#include "mpi/right_mpi.hpp"
 #include "mpi/wait_clock.hpp"
 
 namespace lc::mpi {
@@ -38,25 +39,33 @@ void settle_taken(Pending& pending, Pending::WaitMode mode) {
   if (auto error = pending.staging.finish(!pending.error)) pending.error = std::move(error);
 }
 
+// What is left is the agreement. If that fails, it has the last word.
+void conclude_carried(Pending& pending, std::optional<std::string> error) {
+  const std::shared_ptr<CarriedSum> sum = std::move(pending.carried);
+  if (error) sum->refuse_agreement();
+  if (error && sum->may_succeed_elsewhere())
+    error->insert(0, "in doubt, since MPI carried this sum, and others may have succeeded: ");
+  pending.error = std::move(error);
+  pending.request = sum->take_agreement();
+}
+
 // After a loss it has the patience of any call of MPI's. The sum may then go on without its
 // request.
 void test_carried(Pending& pending) {
   CarriedSum& sum = *pending.carried;
-  if (pending.copied) pending.copied->pass_revocation_to(pending.carrier);
+  if (pending.programs) pending.programs->pass_revocation_to(pending.carrier);
   Backlog::advance();
   const bool is_ours = !sum.in_backlog;
   if (is_ours) sum.advance(0);
   const LossAlarm& alarm = LossAlarm::instance();
   if (is_ours && sum.has_ended()) {
-    pending.error = sum.error();
     pending.mpi_code = sum.mpi_code();
-    pending.carried.reset();
+    pending.owes_handler = sum.owes_handler();
+    conclude_carried(pending, sum.error());
   } else if (alarm.has_news()) {
     const Time now = monotonic_now();
     pending.gives_up_at = std::min(pending.gives_up_at, now + alarm.patience());
-    if (now < pending.gives_up_at) return;
-    pending.error = alarm.text();
-    pending.carried.reset();
+    if (now >= pending.gives_up_at) conclude_carried(pending, alarm.text());
   }
 }
 
@@ -82,13 +91,16 @@ void Pending::settle(WaitMode mode) {
   }
   if (!is_settled()) {
     const Meter::Scope scope(carried ? Route::kCarried : Route::kTaken);
-    (carried ? settle_carried : settle_taken)(*this, mode);
+    if (carried) settle_carried(*this, mode);
+    if (request) settle_taken(*this, mode);
     if (is_settled()) PMPI_Grequest_complete(handle);
   }
   user.store(User::kNone, std::memory_order_release);
 }
 
 int Pending::raise() const {
+  if (mpi_code != MPI_SUCCESS && owes_handler)
+    return call_handler(programs ? programs->handle_for_errors() : carrier, mpi_code, *error);
   if (mpi_code != MPI_SUCCESS) return mpi_code;
   return comm ? comm->raise_failure(*error) : raise_for_request(carrier, *error);
 }
@@ -100,6 +112,18 @@ MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
   by_handle_[pending->handle] = pending;
   recount();
   return pending->handle;
+}
+
+MPI_Request Requests::start(std::shared_ptr<CarriedSum> sum,
+                            std::shared_ptr<Communicator> programs) {
+  const auto pending = std::make_shared<Pending>();
+  pending->comm = sum->agreeing();
+  pending->carrier = sum->comm();
+  pending->programs = std::move(programs);
+  pending->carried = sum;
+  const MPI_Request handle = add(pending);
+  Backlog::add(std::move(sum), /*at_once=*/has_open_copies_);
+  return handle;
 }
 
 int Requests::add(const std::shared_ptr<Persistent>& persistent, MPI_Comm comm,
@@ -148,6 +172,31 @@ void Requests::add_polled_request(MPI_Request handle) {
   recount();
 }
 
+// MPICH's copies keep their place in the parent's order.
+void Requests::add_copy(MPI_Request handle, MPI_Comm parent) {
+  if (kOurKind == MpiKind::kMpich) return;
+  const std::lock_guard lock(mutex_);
+  copies_.emplace(handle, Copy{parent});
+  recount();
+}
+
+void Requests::finish_copies(MPI_Comm parent) {
+  constexpr Duration kPatience = std::chrono::seconds(2);
+  const Time limit = parent == MPI_COMM_NULL ? monotonic_now() + kPatience : kNever;
+  std::vector<MPI_Request> handles;
+  std::unique_lock lock(mutex_);
+  for (auto& [handle, copy] : copies_) {
+    if (parent == MPI_COMM_NULL ? !std::exchange(copy.was_awaited, true) : copy.parent == parent)
+      handles.push_back(handle);
+  }
+  lock.unlock();
+  for (const MPI_Request handle : handles) {
+    for (int done = 0; done == 0 && monotonic_now() < limit;) {
+      if (LC_REAL(Request_get_status)(handle, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS) break;
+    }
+  }
+}
+
 void Requests::add_persistent_send(MPI_Request handle, int64_t bytes) {
   const std::lock_guard lock(mutex_);
   sent_bytes_[handle] = bytes;
@@ -177,6 +226,8 @@ Batch::Batch(Requests& requests, int count, MPI_Request* handles, bool advances)
       members_.emplace_back(index, ours->second);
     else if (requests.polled_requests_.contains(handle))
       polled_.emplace_back(index, handle);
+    else if (requests.copies_.contains(handle))
+      copies_.emplace_back(index, handle);
     if (const auto tested = requests.tested_since_.extract(handle))
       tested_since_ = std::min(tested_since_, tested.mapped());
   }
@@ -186,12 +237,16 @@ Batch::Batch(Requests& requests, int count, MPI_Request* handles, bool advances)
 Batch::~Batch() {
   for (const auto& [index, handle, persistent] : replaced_)
     persistent->started = std::exchange(handles_[index], handle);
-  for (const auto& [index, handle] : polled_) {
-    if (handles_[index] != MPI_REQUEST_NULL) continue;
-    const std::lock_guard lock(requests_->mutex_);
-    requests_->polled_requests_.extract(handle);
-    requests_->recount();
-  }
+  const auto drop_ended = [&](const auto& seen, auto& known) {
+    for (const auto& [index, handle] : seen) {
+      if (handles_[index] != MPI_REQUEST_NULL) continue;
+      const std::lock_guard lock(requests_->mutex_);
+      known.extract(handle);
+      requests_->recount();
+    }
+  };
+  drop_ended(polled_, requests_->polled_requests_);
+  drop_ended(copies_, requests_->copies_);
 }
 
 bool Batch::is_all_ours() const {

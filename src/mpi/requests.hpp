@@ -9,6 +9,11 @@
 // A generalised request cannot be persistent. So the program holds a persistent request of MPI's
 // that is never started, and each start makes a generalised one. A wait or test puts that in the
 // other's place while it lasts.
+//
+// Open MPI makes MPI_Comm_idup out of nonblocking collectives on the parent, which it starts
+// whenever it makes progress. They match whatever else a rank starts there, so all ranks must start
+// that before any progress. So while a *copy is open*, the shim makes no progress in a call in
+// which MPI would make none, and leaves no collective for later.
 
 #include <atomic>
 #include <mutex>
@@ -33,17 +38,18 @@ struct Pending {
   // Calls the error handler with `error`, and returns the code for the program.
   int raise() const;
 
-  // If it is taken.
+  // If it is taken, and for the agreement of one that is carried.
   std::shared_ptr<Communicator> comm;
   Staging staging;
   lc_request* request = nullptr;  // Null once settled.
 
   // If it is carried.
   MPI_Comm carrier = MPI_COMM_NULL;
-  std::shared_ptr<Communicator> copied;  // Unless the carrier is the program's own.
-  std::shared_ptr<CarriedSum> carried;   // Null once settled.
-  int mpi_code = MPI_SUCCESS;            // See CarriedSum::mpi_code.
-  Time gives_up_at = kNever;             // After a loss.
+  std::shared_ptr<Communicator> programs;  // The carrier, or what that is a copy of. May be null.
+  std::shared_ptr<CarriedSum> carried;     // Null once settled.
+  int mpi_code = MPI_SUCCESS;              // For these two, see CarriedSum.
+  bool owes_handler = false;
+  Time gives_up_at = kNever;  // After a loss.
 
   std::optional<std::string> error;
   // Only one thread at a time may wait for a request, but MPICH's tasks may look at it meanwhile.
@@ -67,6 +73,8 @@ class Persistent {
 class Requests {
  public:
   MPI_Request add(const std::shared_ptr<Pending>& pending);
+  // For `programs`, see Pending.
+  MPI_Request start(std::shared_ptr<CarriedSum> sum, std::shared_ptr<Communicator> programs);
   // Returns MPI's code.
   int add(const std::shared_ptr<Persistent>& persistent, MPI_Comm comm, MPI_Request* handle);
   bool has_persistent() const { return has_persistent_; }
@@ -75,6 +83,12 @@ class Requests {
   std::shared_ptr<Persistent> remove_persistent(MPI_Request handle);
   // One of MPI's own that advances only while it is waited for, as collective file access does.
   void add_polled_request(MPI_Request handle);
+
+  void add_copy(MPI_Request handle, MPI_Comm parent);
+  bool has_open_copies() const { return has_open_copies_; }
+  // For a collective on `parent` that waits for the other ranks, though MPI's would not. Without a
+  // parent, the others may not have begun the copies, so it waits for each only once, and briefly.
+  void finish_copies(MPI_Comm parent = MPI_COMM_NULL);
 
   // A persistent request does not tell what it sends. Its bytes are kept only for the meter.
   void add_persistent_send(MPI_Request handle, int64_t bytes);
@@ -85,18 +99,26 @@ class Requests {
  private:
   friend class Batch;
 
+  struct Copy {
+    MPI_Comm parent;
+    bool was_awaited = false;
+  };
+
   static int forget(void* pending);
   void recount() {
-    count_ =
-        by_handle_.size() + persistent_.size() + polled_requests_.size() + tested_since_.size();
+    count_ = by_handle_.size() + persistent_.size() + polled_requests_.size() + copies_.size() +
+             tested_since_.size();
+    has_open_copies_ = !copies_.empty();
   }
 
   std::mutex mutex_;
   std::unordered_map<MPI_Request, std::shared_ptr<Pending>> by_handle_;
   std::unordered_map<MPI_Request, std::shared_ptr<Persistent>> persistent_;
   std::unordered_multiset<MPI_Request> polled_requests_;  // MPI may reuse one before we drop it.
-  std::unordered_map<MPI_Request, Time> tested_since_;    // In vain, and after a loss.
-  std::atomic<size_t> count_ = 0;                         // Of all four.
+  std::unordered_multimap<MPI_Request, Copy> copies_;
+  std::unordered_map<MPI_Request, Time> tested_since_;  // In vain, and after a loss.
+  std::atomic<size_t> count_ = 0;                       // Of all five.
+  std::atomic<bool> has_open_copies_ = false;
   std::atomic<bool> has_persistent_ = false;
   std::unordered_map<MPI_Request, int64_t> sent_bytes_;
   std::atomic<bool> has_buffered_sends_ = false;
@@ -145,6 +167,7 @@ class Batch {
   std::span<MPI_Request> handles_;
   Time tested_since_ = kNever;
   std::vector<std::pair<int, MPI_Request>> polled_;
+  std::vector<std::pair<int, MPI_Request>> copies_;
   std::vector<Replaced> replaced_;
   std::vector<std::pair<int, std::shared_ptr<Pending>>> members_;  // With their indices.
 };

@@ -103,6 +103,9 @@ int Session::start() {
 }
 
 Session::Session() {
+  int level = MPI_THREAD_SINGLE;  // MPI's own settings can raise it, also in MPI_Init.
+  PMPI_Query_thread(&level);
+  if (level == MPI_THREAD_MULTIPLE) Backlog::note_threads();
   Ulfm::detect();
   meet_ranks();
   agree_on_settings();

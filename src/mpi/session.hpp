@@ -25,11 +25,15 @@ class Session {
   Mailbox* mailbox() { return mailbox_ ? &*mailbox_ : nullptr; }
   Duration deadline() const { return deadline_; }
   void keep_mpi_moving() const;
+  // The same in a call in which MPI itself makes no progress. For copies, see requests.hpp.
+  void nudge_mpi() const {
+    if (!Process::instance().requests().has_open_copies()) keep_mpi_moving();
+  }
   // A program may count on a collective to free the room of the buffered sends that were received
   // before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the
   // next.
   static void free_buffer_room() {
-    if (running) running->keep_mpi_moving();
+    if (running) running->nudge_mpi();
   }
 
  private:

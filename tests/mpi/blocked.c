@@ -48,9 +48,14 @@ static void prepare(int rank, int victim, const char* calls) {
     MPI_Comm_split(world, rank == 0, -rank, &side);
     MPI_Intercomm_create(side, 0, world, rank == 0 ? victim : 0, 1, &bridge);
   }
-  if (strstr(calls, "persistent"))
+  if (strstr(calls, "persistent_sum_of_a_pair")) { /* The bystander passes no type of a sum. */
+    const int roots[] = {0, MPI_PROC_NULL, MPI_ROOT};
+    MPI_Reduce_init(&wide, &total, 1, rank == 1 ? MPI_INT : MPI_LONG_DOUBLE, MPI_SUM, roots[rank],
+                    bridge, MPI_INFO_NULL, &wide_sum);
+  } else if (strstr(calls, "persistent")) {
     MPI_Reduce_init(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world, MPI_INFO_NULL,
                     &wide_sum);
+  }
   if (strstr(calls, "checkpoint") || strstr(calls, "another_in_a_fence")) {
     MPI_Comm_split(world, is_victim, 0, &side);
     if (is_victim) return;
@@ -212,6 +217,13 @@ static void begin_wide_sum(int root, const char* call) {
   }
 }
 
+static void test_wide_sum_for_a_while(int root, const char* call) {
+  begin_wide_sum(root, call);
+  int done = 0;
+  for (const double end_s = now_s() + 0.3; now_s() < end_s && !done;)
+    MPI_Test(&wide_sum, &done, MPI_STATUS_IGNORE);
+}
+
 static int block_on(int victim, const char* call) {
   const MPI_Comm world = MPI_COMM_WORLD;
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
@@ -245,6 +257,15 @@ static int block_on(int victim, const char* call) {
   if (strstr(call, "isum")) {
     if (strstr(call, "begun")) usleep(500000); /* The root must stop without its result. */
     begin_wide_sum(victim, call);
+    if (strstr(call, "closing")) usleep(600000); /* Or with it, within MPI's barrier. */
+    return MPI_Wait(&wide_sum, &status);
+  }
+  if (!strcmp(call, "persistent_sum_of_a_pair")) {
+    MPI_Start(&wide_sum);
+    return MPI_Wait(&wide_sum, &status);
+  }
+  if (!strcmp(call, "bystander")) {
+    MPI_Ireduce(NULL, NULL, 0, MPI_INT, MPI_SUM, MPI_PROC_NULL, bridge, &wide_sum);
     return MPI_Wait(&wide_sum, &status);
   }
   if (!strcmp(call, "root_of_a_pair"))
@@ -340,6 +361,7 @@ int main(int argc, char** argv) {
     MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
   if (is_victim && strstr(call, "long_after")) sleep(2);
   if (is_victim && strstr(call, "begun")) begin_wide_sum(rank, call);
+  if (is_victim && strstr(call, "closing")) test_wide_sum_for_a_while(rank, call);
   if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;

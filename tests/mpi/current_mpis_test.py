@@ -110,6 +110,9 @@ class Ulfm(ProgramTest):
     def test_a_carried_sum_fails_as_mpis_own_would(self):
         self.assertRegex(self.play(5, 2, 3, "carried", 1, 3), "iallreduce .*carried")
 
+    def test_a_handler_may_jump_out_of_the_wait_for_a_carried_sum(self):
+        self.play(4, 1, 3, "jumps")
+
     def test_a_revocation_ends_sums_whose_ranks_are_all_alive(self):
         for nodes in 1, 3:
             self.play(4, nodes, 4, "revoked")

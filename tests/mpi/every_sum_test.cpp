@@ -1,5 +1,7 @@
 // Every reduction, in every form, on every kind of communicator.
 
+#include <bit>
+#include <cfenv>
 #include <numeric>
 
 #include "mpi/sums.hpp"
@@ -134,6 +136,30 @@ TEST(EverySum, LetsTheBystandersOfAnIntercommunicatorPassAnyCount) {
   MPI_Comm_free(&bridge);
 }
 
+// The bystanders name a type whose sum would be carried, or the others do.
+TEST(EverySum, KeepsItsPlaceWhateverTypeTheBystandersPass) {
+  MPI_Comm comm = make_bridge();
+  const int roots[] = {MPI_ROOT, MPI_PROC_NULL, MPI_PROC_NULL, 0};
+  const int root = roots[rank_in(everyone)];
+  for (const Form form : {kBlocking, kNonblocking, kPersistent}) {
+    for (const bool sums_floats : {true, false}) {
+      const MPI_Datatype type = sums_floats == (root != MPI_PROC_NULL) ? MPI_FLOAT : MPI_INT;
+      const auto in = std::bit_cast<int>(1.5F);
+      int out = 0;
+      MPI_Request request = MPI_REQUEST_NULL;
+      IN_FORM(EITHER_WIDTH, Reduce, Ireduce, &in, &out, 1, type, MPI_SUM, root);
+      for (int start = 0; start < 2; ++start) {
+        if (form == kPersistent) MPI_Start(&request);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+      }
+      if (form == kPersistent) MPI_Request_free(&request);
+      EXPECT_EQ(out, root == MPI_ROOT ? in : 0) << form;
+      Trial{comm, kNonblocking, kAllreduce, 12, 1}.expect_exact<double>(MPI_DOUBLE, 1);
+    }
+  }
+  MPI_Comm_free(&comm);
+}
+
 // MPICH 4.0 packs a length that depends on the datatype's handle, and a slot is a derived datatype.
 TEST(EverySum, IsExactAmongManyDatatypes) {
   MPI_Comm copy = idup_of(everyone);
@@ -183,6 +209,26 @@ TEST(OtherFloatingTypes, HaveExactSumsToo) {
   expect_exact_in_every_form<long double>(MPI_C_LONG_DOUBLE_COMPLEX, 2);
 }
 
+// Rank 0 begins the taken sum before the carried one has come to its agreement, and the others
+// after.
+TEST(OtherFloatingTypes, KeepTheirPlaceAmongSumsThatAreTaken) {
+  for (const int count : {1, 70'000}) {
+    std::vector<long double> wide(count, 1);
+    MPI_Request request = MPI_REQUEST_NULL;
+    Allreduce earlier(everyone, 3);
+    Allreduce later(everyone, 5);
+    earlier.begin();
+    MPI_Iallreduce(MPI_IN_PLACE, wide.data(), count, MPI_LONG_DOUBLE, MPI_SUM, everyone, &request);
+    if (rank_in(everyone) == 0) later.begin();
+    MPI_Wait(&earlier.request, MPI_STATUS_IGNORE);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (rank_in(everyone) != 0) later.begin();
+    MPI_Wait(&later.request, MPI_STATUS_IGNORE);
+    EXPECT_TRUE(earlier.is_exact() && later.is_exact());
+    EXPECT_EQ(std::ranges::count(wide, 4), count);
+  }
+}
+
 #ifdef __SIZEOF_FLOAT128__
 void expect_refused_in_every_form(MPI_Datatype type) {
   MPI_Comm comm = MPI_COMM_NULL;
@@ -217,6 +263,11 @@ TEST(OtherFloatingTypes, OfFortranAreExactOrRefusedWhereMpiMisreadsThem) {
       expect_refused_in_every_form(type);
     } else {
       expect_exact_in_every_form<__float128>(type, lanes);
+      std::array<__float128, 2> ones{1, 1};
+      feenableexcept(FE_UNDERFLOW);
+      MPI_Allreduce(MPI_IN_PLACE, ones.data(), 1, type, MPI_SUM, everyone);
+      fedisableexcept(FE_UNDERFLOW);
+      EXPECT_TRUE(ones[0] == 4);
     }
   }
 #ifdef OPEN_MPI

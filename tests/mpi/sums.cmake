@@ -3,8 +3,8 @@
 lc_test(mpi_slots SOURCES digit_slots_test.cpp slots_test.cpp LINKS lc_mpi_calls PkgConfig::MPFR)
 
 function(sums_program name)
-  add_executable(${name} every_sum_test.cpp long_sums_test.cpp persistent_test.cpp random_calls_test.cpp
-                         sums_main.cpp)
+  add_executable(${name} every_sum_test.cpp long_sums_test.cpp open_copies_test.cpp persistent_test.cpp
+                         random_calls_test.cpp sums_main.cpp)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
                                            UNITY_BUILD ON)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
@@ -14,6 +14,10 @@ endfunction()
 function(sums_tests name mpi)
   set(program $<TARGET_FILE:${mpi}_sums_test> --gtest_brief=1)
   mpi_test(${name}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.*:Loss.* multiple)
+  if(NOT mpi STREQUAL abi)
+    mpi_test(${name}_sums_threads_by_setting ${launch} ${mpi} 4 1 OMPI_MPI_THREAD_LEVEL=3
+             MPIR_CVAR_DEFAULT_THREAD_LEVEL=MPI_THREAD_MULTIPLE ${program} --gtest_filter=Threads.OneThatWas* unasked)
+  endif()
   mpi_test(${name}_sums_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=Loss.* single)
   mpi_test(${name}_sums_summary ${CMAKE_CURRENT_SOURCE_DIR}/sums_summary_test ${mpi}
            $<TARGET_FILE:${mpi}_sums_test>)

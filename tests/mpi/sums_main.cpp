@@ -1,4 +1,4 @@
-// Usage: PROGRAM [GTEST OPTIONS] single|multiple|sessions
+// Usage: PROGRAM [GTEST OPTIONS] single|multiple|unasked|sessions
 
 #include "mpi/sums.hpp"
 
@@ -26,8 +26,8 @@ int main(int argc, char** argv) {
   if (mode == "sessions") return run_in_a_session();
 #endif
   int provided = 0;
-  MPI_Init_thread(&argc, &argv, mode == "multiple" ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
-                  &provided);
+  const int level = mode == "multiple" ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  mode == "unasked" ? MPI_Init(&argc, &argv) : MPI_Init_thread(&argc, &argv, level, &provided);
   everyone = MPI_COMM_WORLD;
   const int code = RUN_ALL_TESTS();
   MPI_Finalize();

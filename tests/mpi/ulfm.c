@@ -3,6 +3,7 @@
 #include <mpi.h>
 /* After mpi.h. */
 #include <mpi-ext.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -163,6 +164,34 @@ static MPI_Comm revoke_healthy(void) {
   return MPI_COMM_WORLD;
 }
 
+static jmp_buf repair;
+static void jump(MPI_Comm* comm, int* code, ...) { longjmp(repair, 1); }
+
+/* The handler leaves the wait for a carried sum. No blocking collective sets either copy up. */
+static MPI_Comm jump_to_the_repair(void) {
+  static MPI_Comm comm;
+  static MPI_Request request;
+  MPI_Comm survivors;
+  MPI_Errhandler handler;
+  MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  MPI_Comm_create_errhandler(jump, &handler);
+  MPI_Comm_set_errhandler(comm, handler);
+  int good = 1;
+  MPIX_Comm_agree(MPI_COMM_WORLD, &good);
+  if (me == 3) usleep(200000), raise(SIGKILL);
+  if (setjmp(repair) == 0) {
+    MPI_Iallreduce(terms, sums, 1, MPI_DOUBLE, MPI_SUM, comm, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    EXPECT(0);
+  }
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPIX_Comm_revoke(comm);
+  MPIX_Comm_shrink(comm, &survivors);
+  MPI_Comm_dup(survivors, &comm);
+  EXPECT(overlapped_step(comm) == MPI_SUCCESS);
+  return comm;
+}
+
 /* Calls that do not need the last rank must not hear of its death, however long they take. */
 static MPI_Comm stand_by(void) {
   const int is_last = me == size_of(MPI_COMM_WORLD) - 1;
@@ -203,6 +232,7 @@ int main(int argc, char** argv) {
   scenario = argv[1];
   const MPI_Comm comm = is("revoked")      ? revoke_healthy()
                         : is("deadline")   ? miss_the_deadline()
+                        : is("jumps")      ? jump_to_the_repair()
                         : is("any_time")   ? outlive_at_any_time(argc - 2, argv + 2)
                         : is("bystanders") ? stand_by()
                                            : outlive(argc - 2, argv + 2);

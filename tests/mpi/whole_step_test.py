@@ -137,6 +137,23 @@ class Errors(FrozenJob):
                     self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
                 self.doCleanups()
 
+    def test_one_that_loses_a_rank_within_mpis_barrier_fails_on_all_beyond_doubt(self):
+        for call in "closing_isum", "closing_persistent_isum":
+            with self.subTest(call):
+                self.freeze(3, 3, "return", call, [2])
+                for _, found in self.await_lines("returned [01] .*", 2):
+                    self.assertIn("lost rank 2 ", found[0])
+                    self.assertNotIn("in doubt", found[0])
+                self.doCleanups()
+
+    def test_a_reduce_to_a_group_of_several_fails_in_doubt_beside_its_lost_root(self):
+        for calls in "nonblocking_sum_of_a_pair,bystander", "persistent_sum_of_a_pair":
+            with self.subTest(calls):
+                self.freeze(3, 3, "return", calls, [2])
+                (_, found), = self.await_lines("returned 0 .*", 1)
+                self.assertRegex(found[0], "in doubt.*lost rank 2 ")
+                self.doCleanups()
+
     def test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one(self):
         self.freeze(3, 3, "return", "first_sum,late_first_sum", [2])
         for _, found in self.await_lines("returned [01] .*", 2):
