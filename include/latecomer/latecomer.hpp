@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "latecomer/extension.h"
 #include "latecomer/latecomer.h"
 
 namespace latecomer {
@@ -631,7 +632,8 @@ class Communicator {
     int exceptions_at_start;
     void operator()(lc_comm* comm) const {
       if (std::uncaught_exceptions() > exceptions_at_start) lc_comm_abort(comm);
-      lc_comm_free(comm);
+      // A destructor cannot throw that a recording is cut short, so the exit code becomes 1.
+      if (lc_comm_free(comm) == LC_ERR_RESOURCE) lc_comms_free_at_exit(nullptr, 0);
     }
   };
 

@@ -25,6 +25,8 @@ class Process {
   const Choice& choice() const { return choice_; }
   // Null unless a summary is wanted.
   CallCounts* call_counts() { return summary_ ? &call_counts_ : nullptr; }
+  // Whether any rank has LATECOMER_TRACE.
+  bool is_recorded() const { return recorded_ != 0; }
   Requests& requests() { return requests_; }
 
   void note_mpi_session_opened(int job_size) {
@@ -44,6 +46,7 @@ class Process {
   std::atomic<int> job_size_ = 0;
   Choice choice_;
   int summary_ = 0;
+  int recorded_ = 0;
   CallCounts call_counts_;
   Requests requests_;
 };

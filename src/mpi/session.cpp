@@ -160,25 +160,36 @@ lc_comm* Session::join_own_node() {
 }
 
 void Session::keep_mpi_moving() const {
-  if (forbids_progress) return;
+  if (forbids_progress || has_stopped_) return;
   Backlog::advance();
   int found = 0;
   LC_REAL(Iprobe)(MPI_ANY_SOURCE, Mailbox::kTag + 1, own_comm_, &found, MPI_STATUS_IGNORE);
 }
 
 // Not in a call on the spare: that could miss its deadline, and would then report no loss.
-void Session::await_everyone(Duration deadline) {
-  if (!mailbox_) return;
+bool Session::is_true_anywhere(Question question, bool own, Duration deadline) {
+  if (!mailbox_) return false;
   static std::atomic<bool> spare_has_failed = false;
   const auto note = [](lc_cause, const char*, void*) { spare_has_failed = true; };
   lc_comm_on_failure(spare_, note, nullptr);
-  Meeting meeting(*mailbox_, origin_of(MPI_COMM_WORLD).name,
+  Meeting meeting(*mailbox_, origin_of(MPI_COMM_WORLD).name - static_cast<uint64_t>(question),
                   world_ranks_in(MPI_COMM_WORLD, lc_comm_size(spare_)), deadline, [] {
                     return spare_has_failed ? std::optional<std::string>("a loss") : std::nullopt;
                   });
-  const char own = 0;
   std::vector<char> all(lc_comm_size(spare_));
-  Meeting::allgather(&own, all.data(), sizeof own, &meeting);
+  return Meeting::allgather(&own, all.data(), sizeof own, &meeting) == MPI_SUCCESS &&
+         std::ranges::count(all, 0) < std::ssize(all);
+}
+
+// A cut recording fails the exit, and a launcher then kills ranks that may still be saving their
+// results. So all keep the spare until they exit, and wait for each other there.
+void Session::free_spare() {
+  if (Process::instance().is_recorded() &&
+      is_true_anywhere(Question::kIsCut, lc_is_recording_cut(spare_) != 0)) {
+    lc_comms_free_at_exit(&spare_, 1);
+  } else if (lc_comm_free(spare_) == LC_ERR_RESOURCE) {
+    lc_comms_free_at_exit(nullptr, 0);
+  }
 }
 
 // With a rank gone, the real MPI would wait for ever, so that sounds the alarm. A world that has
@@ -189,7 +200,8 @@ void Session::free_world() {
   const bool had_failed = cause_of_failure(world()) != LC_CAUSE_NONE;
   const bool fails_now = lc_comm_free(world()) != LC_OK;
   // A program that has had its error may take longer than the deadline to save its state.
-  if (had_failed || fails_now) await_everyone(fails_now ? deadline_ : Duration(0));
+  if (had_failed || fails_now)
+    is_true_anywhere(Question::kHasCome, true, fails_now ? deadline_ : Duration(0));
   if ((had_failed || fails_now) && lc_barrier(spare_) != LC_OK &&
       (fails_now || cause_of_failure(spare_) == LC_CAUSE_LOST))
     LossAlarm::instance().sound(lc_last_error());
@@ -197,7 +209,7 @@ void Session::free_world() {
     if (had_failed || fails_now) lc_comm_abort(node_);  // Another rank may keep it.
     lc_comm_free(node_);
   }
-  lc_comm_free(spare_);
+  free_spare();
 }
 
 void Session::stop() {
@@ -212,6 +224,7 @@ void Session::stop() {
   CallCounts* counts = Process::instance().call_counts();
   if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
   wait_outside_the_launcher(own_comm_);
+  has_stopped_ = true;
 }
 
 void Session::print_summary(CallCounts& counts, const std::string& transport) {

@@ -37,11 +37,15 @@ class Session {
   }
 
  private:
+  enum class Question : uint8_t { kHasCome, kIsCut };
+
   Session();
   void agree_on_settings();
   lc_comm* join();
   lc_comm* join_own_node();
-  void await_everyone(Duration deadline);
+  // Waits for all ranks. False if one is lost or late, and under ULFM.
+  bool is_true_anywhere(Question question, bool own, Duration deadline = Duration(0));
+  void free_spare();
   void free_world();
   void stop();
   static void print_summary(CallCounts& counts, const std::string& transport);
@@ -49,6 +53,7 @@ class Session {
   static inline Session* running = nullptr;
 
   Duration deadline_{0};
+  std::atomic<bool> has_stopped_ = false;  // MPI may then be gone before the library.
   // Carries only letters, so a probe of it for another tag always polls. It is never freed: a
   // meeting that was given up leaves letters unread, and MPICH 5 then makes the free an error.
   MPI_Comm own_comm_ = MPI_COMM_NULL;

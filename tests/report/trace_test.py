@@ -11,12 +11,33 @@ import tomllib
 import unittest
 from pathlib import Path
 
-from open_bugs import expected_to_fail, promise
+from open_bugs import promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
 LATE_US = 1_000_000
 STORED = Path(__file__).with_name("recordings")
+SAVES_AFTER_MPI = """#include <mpi.h>
+#include <stdio.h>
+#include <unistd.h>
+int main(void) {
+  int rank;
+  double sum = 0;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  for (int i = 0; i < 2000; ++i) MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Finalize();
+  sleep(rank);
+  puts("saved");
+  fflush(stdout);
+}
+"""
+LEAVES_IT_TO_THE_DESTRUCTOR = """#include <latecomer/latecomer.hpp>
+int main() {
+  auto comm = latecomer::Communicator::init();
+  for (int i = 0; i < 2000; ++i) std::ignore = comm.allreduce(1.0);
+}
+"""
 
 
 def record_on_a_small_disk(folder, blocks, *program):
@@ -238,17 +259,24 @@ class CutInPython(ProgramTest):
 
 
 @unittest.skipUnless(os.geteuid() == 0, "needs root")
-class OpenBugs(ProgramTest):
-    def promise_an_error_code(self, *program):
-        job = record_on_a_small_disk(self.scratch, 4, *program)
-        self.assertIn("cut short", job.stderr)
-        promise(job.returncode != 0, "there was only a message")
-
-    @expected_to_fail
+class CutAtExit(ProgramTest):
     @unittest.skipUnless(SHIM.exists(), "needs Open MPI")
-    def test_a_recording_that_is_cut_short_gives_an_error_code_under_the_shim(self):
-        self.promise_an_error_code(Path(__file__).parents[1] / "mpi/launch", "openmpi", 2, 1, f"LD_PRELOAD={SHIM}",
-                                   BIN / "example-mpi-md-loop-openmpi", 0, 0, 300)
+    def test_under_the_shim_a_cut_recording_fails_the_job_once_all_have_saved_their_results(self):
+        (self.scratch / "saver.c").write_text(SAVES_AFTER_MPI)
+        self.output_of(run("mpicc.openmpi", self.scratch / "saver.c", "-o", self.scratch / "saver"))
+        job = record_on_a_small_disk(self.scratch, 4, Path(__file__).parents[1] / "mpi/launch", "openmpi", 2, 1,
+                                     f"LD_PRELOAD={SHIM}", "OMPI_MCA_odls_base_sigkill_timeout=0", self.scratch / "saver")
+        self.assertIn("cut short", job.stderr)
+        self.assertEqual((job.returncode, job.stdout.count("saved")), (1, 2), job.stderr)
+
+    def test_so_it_does_after_the_destructor_of_cpp(self):
+        (self.scratch / "main.cpp").write_text(LEAVES_IT_TO_THE_DESTRUCTOR)
+        lib = BIN.parent / "lib"
+        self.output_of(run("c++", "-std=c++20", f"-I{Path(__file__).parents[2]}/include", self.scratch / "main.cpp",
+                           f"-L{lib}", f"-Wl,-rpath,{lib}", "-llatecomer", "-o", self.scratch / "main"))
+        job = record_on_a_small_disk(self.scratch, 2, self.scratch / "main")
+        self.assertIn("cut short", job.stderr)
+        self.assertEqual(job.returncode, 1)
 
 
 class StalledDisk(ProgramTest):
