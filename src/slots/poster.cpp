@@ -168,9 +168,12 @@ Poster::Fate Poster::post_one(Peer& to, const Letter& letter) {
   if (filled == lane.slots || gist.bytes + sizeof(Trailer) > lane.slot_bytes)
     return send_reliably();
 
-  const Trailer trailer{keys_.seal_of(gist, open.chart->tag, to.node), gist};
+  const Parcel parcel = parcel_of(letter);
+  Trailer trailer{.gist = gist};
+  if (is_veiled(parcel.head)) trailer.gist.digest ^= keys_.pad_of(gist);
+  trailer.seal = keys_.seal_of(trailer.gist, open.chart->tag, to.node);
   const uint64_t end = area_.start_of(set) + lane.offset + uint64_t{filled + 1} * lane.slot_bytes;
-  const Wire::Status status = wire_.write(parcel_of(letter), trailer, end);
+  const Wire::Status status = wire_.write(parcel, trailer, end);
   if (status == Wire::Status::kNoLink) return send_reliably();
   to.waiting_since = std::min(to.waiting_since, now_);
   if (status == Wire::Status::kLater) return Fate::kRefused;

@@ -172,7 +172,9 @@ std::optional<Reader::Landed> Reader::claim_next(const Watched& watched, Watch& 
   prefetch(body.data(), std::min<size_t>(body.size(), 4 * kCacheLineBytes));
   move_to(watch.slot + 1);
   if (watch.end != nullptr) prefetch_lines<1>(watch.end - sizeof(Seq));
-  return Landed{gist.head_in(watched.call.comm, watched.call.operation), body, gist.from};
+  Landed landed{gist.head_in(watched.call.comm, watched.call.operation), body, gist.from};
+  if (is_veiled(landed.head)) landed.head.content.digest ^= keys_.pad_of(gist);
+  return landed;
 }
 
 // A piece is hashed where it lies, since each claim keeps other copies from the row and costs a

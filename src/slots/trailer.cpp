@@ -43,4 +43,15 @@ void Keys::veil(const Gist& gist, ByteView from, std::byte* to) const {
                                   from.size(), raw(nonce), veils.data());
 }
 
+Checksum Keys::pad_of(const Gist& gist) const {
+  const struct Padded {
+    Seq seq;
+    script::Label label;
+  } padded{gist.seq, gist.label};
+  Checksum pad;  // No seal is of so few bytes.
+  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&pad), raw(padded), sizeof padded,
+                             seals.data());
+  return pad;
+}
+
 }  // namespace lc::slots

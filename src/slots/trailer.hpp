@@ -54,6 +54,9 @@ struct Keys {
   Checksum seal_of(const Gist& gist, Checksum tag, NodeId to) const;
   // Encrypts or decrypts the body of an agreement's message, which may hold a short value.
   void veil(const Gist& gist, ByteView from, std::byte* to) const;
+  // In the trailer of such a message, the digest is XORed with this. Or it would show which values
+  // repeat.
+  Checksum pad_of(const Gist& gist) const;
 
   DigestKey bodies;
   DigestKey calls;

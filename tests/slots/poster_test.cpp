@@ -41,13 +41,15 @@ class PosterTest : public testing::Test, Wire {
 
   std::unique_ptr<protocol::Ledger> ledger = std::make_unique<protocol::Ledger>();
   std::vector<NodeId> reliable;
+  std::set<Checksum> digests;  // In trailers.
 
  private:
   void give(const script::Head& head, script::Send send) {
     const Set set = rota_.set_of(head.seq, head.label.topic);
     ASSERT_THAT(memory_.area().rings()[0].push(head, set, 0, {&send, 1}), IsEmpty());
   }
-  Status write(const Parcel& parcel, const Trailer& /*trailer*/, uint64_t /*end*/) override {
+  Status write(const Parcel& parcel, const Trailer& trailer, uint64_t /*end*/) override {
+    digests.insert(trailer.gist.digest);
     written_.push_back(parcel.send.to);
     return Status::kPosted;
   }
@@ -171,6 +173,13 @@ TEST_F(PosterTest, AvoidsAFailedLinkForAWhile) {
   EXPECT_THAT(reliable, ElementsAre(1, 1));
   order(1);
   EXPECT_THAT(turn(10 * kPatience), ElementsAre(1));
+}
+
+TEST_F(PosterTest, TrailersDoNotShowThatAShortValueRepeats) {
+  order_vote(1, 1);
+  order_vote(1, 2);
+  EXPECT_THAT(turn(), ElementsAre(1, 1));
+  EXPECT_EQ(digests.size(), 2);
 }
 
 TEST(Trailer, ItsSealCoversTheWholeHeadAndBothNodes) {

@@ -125,7 +125,7 @@ class UnkindJob {
     Status write(const Parcel& parcel, const Trailer& trailer, uint64_t end) override {
       if (job.strikes()) return job.random_() % 2 == 0 ? Status::kLater : Status::kNoLink;
       Bytes bytes = body_of(parcel);
-      if (is_veiled(parcel.head)) job.keys_.veil(trailer.gist, bytes, bytes.data());
+      if (is_veiled(parcel.head)) job.keys_.veil(Gist::of(parcel.head), bytes, bytes.data());
       bytes.resize(bytes.size() + sizeof trailer);
       std::memcpy(&bytes[bytes.size() - sizeof trailer], &trailer, sizeof trailer);
       const uint64_t start = end - bytes.size();

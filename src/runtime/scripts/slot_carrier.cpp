@@ -247,7 +247,7 @@ bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer&
   const slots::Gist& gist = trailer.gist;
   if (const std::pair message(gist.seq, gist.label); message != veiled_message_) {
     if (slots::is_veiled(parcel.head)) {
-      keys_->veil(gist, body_of(parcel), veiled_.data());
+      keys_->veil(slots::Gist::of(parcel.head), body_of(parcel), veiled_.data());
     } else {
       copy_bytes(body_of(parcel), veiled_.data());
     }
