@@ -28,8 +28,8 @@ FilePlace file_place_of(const Body& body) {
   return body.file_offset == 0 ? FilePlace{} : FilePlace{body.home->file, body.file_offset};
 }
 
-FramePrefix sealed(FramePrefix prefix) {
-  prefix.checksum = prefix.expected_checksum();
+FramePrefix sealed(const StreamKey& key, FramePrefix prefix) {
+  prefix.checksum = prefix.expected_checksum(key);
   return prefix;
 }
 
@@ -39,8 +39,8 @@ void withdraw(FramePrefix& prefix, Body& body) {
   body = {};
 }
 
-bool is_sound(const FramePrefix& prefix) {
-  return prefix.checksum == prefix.expected_checksum() && prefix.kind <= FrameKind::kResume &&
+bool is_sound(const StreamKey& key, const FramePrefix& prefix) {
+  return prefix.checksum == prefix.expected_checksum(key) && prefix.kind <= FrameKind::kResume &&
          (prefix.in_parts == 0 || prefix.body_bytes <= INT64_MAX) &&
          prefix.head_bytes <= (prefix.is_data() ? kMaxHeadBytes : 0) &&
          (prefix.kind == FrameKind::kData || prefix.kind == FrameKind::kResume ||
@@ -49,26 +49,32 @@ bool is_sound(const FramePrefix& prefix) {
 
 }  // namespace
 
-Checksum FramePrefix::expected_checksum() const {
-  return checksum_of(bytes_of(*this).subspan(sizeof checksum));
+StreamKey StreamKey::of(const DigestKey& bodies, const JobKey& key, JobRank from, JobRank to,
+                        Lane lane) {
+  return {bodies, derive_key(key, "frames", {bytes_of(from), bytes_of(to), bytes_of(lane)})};
 }
 
-FramePrefix resume_frame(uint64_t received, Resume resume) {
-  return sealed({.body_bytes = resume.kept_bytes,
-                 .received = received,
-                 .kind = FrameKind::kResume,
-                 .short_packets = resume.short_packets});
+Checksum FramePrefix::expected_checksum(const StreamKey& key) const {
+  const Mac mac = compute_quick_mac(key.prefixes, bytes_of(*this).subspan(sizeof checksum));
+  return WireReader(mac).get<Checksum>();
+}
+
+FramePrefix FrameQueue::resume_frame(uint64_t received, Resume resume) const {
+  return sealed(key_, {.body_bytes = resume.kept_bytes,
+                       .received = received,
+                       .kind = FrameKind::kResume,
+                       .short_packets = resume.short_packets});
 }
 
 void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t received) {
   LC_CHECK(head.size() <= kMaxHeadBytes);
-  const Checksum of_body = body.bytes.empty() ? 0 : digest_to_send(body_key_, body);
-  const FramePrefix prefix = sealed({.head_checksum = checksum_of(head, pushed()),
-                                     .body_checksum = of_body,
-                                     .body_bytes = body.bytes.size(),
-                                     .received = received,
-                                     .head_bytes = static_cast<uint32_t>(head.size()),
-                                     .kind = kind});
+  const Checksum of_body = body.bytes.empty() ? 0 : digest_to_send(key_.bodies, body);
+  const FramePrefix prefix = sealed(key_, {.head_checksum = key_.of_head(head, pushed()),
+                                           .body_checksum = of_body,
+                                           .body_bytes = body.bytes.size(),
+                                           .received = received,
+                                           .head_bytes = static_cast<uint32_t>(head.size()),
+                                           .kind = kind});
   const Body small = body.bytes.size() <= kCopiedBodyBytes ? std::exchange(body, {}) : Body{};
   const size_t copied_bytes = sizeof prefix + head.size() + small.bytes.size();
   // Memory is had first, so that a lack of it leaves no part of a frame in the stream.
@@ -181,12 +187,12 @@ void FrameQueue::rewind(uint64_t kept_bytes) {
     frame.first_byte = kept_bytes < body.size() && body.size() > kPartBytes ? kept_bytes : 0;
     kept_bytes = 0;
     if (!body.empty() && frame.first_byte == 0 &&
-        allowing_stale_reads([&] { return digest_of(body_key_, body); }) != prefix.body_checksum)
+        allowing_stale_reads([&] { return digest_of(key_.bodies, body); }) != prefix.body_checksum)
       withdraw(prefix, frame.body);
     prefix.in_parts = frame.body.bytes.size() > kPartBytes;
     frame.part_checksums.assign(prefix.in_parts ? parts_in(body.size() - frame.first_byte) : 0,
                                 kNoChecksum);
-    copy_bytes(bytes_of(sealed(prefix)), copied.data());
+    copy_bytes(bytes_of(sealed(key_, prefix)), copied.data());
     copied = copied.subspan(frame.copied_bytes);
     bytes_ += frame.bytes();
   }
@@ -200,7 +206,7 @@ void FrameQueue::withdraw_bodies() {
     if (!frame.body.bytes.empty()) withdraw(prefix, frame.body);
     frame.first_byte = 0;
     frame.part_checksums.clear();
-    copy_bytes(bytes_of(sealed(prefix)), copied.data());
+    copy_bytes(bytes_of(sealed(key_, prefix)), copied.data());
     copied = copied.subspan(frame.copied_bytes);
   }
   if (!in_flight()) rewind();
@@ -256,7 +262,7 @@ bool FrameParser::take_part() {
 bool FrameParser::verify_body(std::optional<Checksum> checksum) {
   if (body_.bytes.empty()) return true;
   const sum::WorkTimer timer(sum::TimedWork::kVerify, body_.bytes.size());
-  if ((checksum ? *checksum : digest_of(body_key_, body_.bytes)) != prefix_->body_checksum)
+  if ((checksum ? *checksum : digest_of(key_.bodies, body_.bytes)) != prefix_->body_checksum)
     return false;
   if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;
   return true;
@@ -304,7 +310,7 @@ ByteView FrameParser::feed_head(ByteView bytes, Receiver& receiver) {
 void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
   prefix_ = WireReader(bytes).get<FramePrefix>();
   held_.clear();
-  damaged_ = !is_sound(*prefix_);
+  damaged_ = !is_sound(key_, *prefix_);
   if (damaged_) return;
   feedback_.received = std::max(feedback_.received, prefix_->received);
   feedback_.wants_acknowledgement |= prefix_->kind == FrameKind::kAcknowledgementRequest;
@@ -317,7 +323,7 @@ void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
 }
 
 void FrameParser::take_head(ByteView head, Receiver& receiver) {
-  damaged_ = checksum_of(head, received_) != prefix_->head_checksum;
+  damaged_ = key_.of_head(head, received_) != prefix_->head_checksum;
   if (damaged_) return;
   const bool in_parts = prefix_->in_parts != 0;
   if (!in_parts || body_.bytes.size() != prefix_->body_bytes) kept_bytes_ = 0;

@@ -2,9 +2,10 @@
 
 // Frames as a stream of bytes, with no I/O. Each is a prefix, the head, and the body.
 //
-// Each part is verified before it is used. The prefix has a checksum of its own, or a damaged size
-// would leave the receiver waiting for bytes that never come. That of the head is seeded with the
-// frame's number in the stream, so a frame that is missing or repeated counts as damage too.
+// Each part is verified before it is used. The prefix has a MAC under the stream's own key, and
+// holds keyed digests of the head and the body. So whoever is on the path can neither change a
+// frame nor move it to another stream. The head's digest includes the frame's number in the stream,
+// so a frame that is missing or repeated counts as damage too.
 //
 // A stream outlives its connections. Every prefix says how many frames of the other direction have
 // been received, and the sender keeps the rest. A new connection opens with a *resume* frame from
@@ -33,6 +34,18 @@ enum class FrameKind : uint16_t {
   kResume,  // The only kind that takes no number.
 };
 
+// For one direction of one lane.
+struct StreamKey {
+  static StreamKey of(const DigestKey& bodies, const JobKey& key, JobRank from, JobRank to,
+                      Lane lane);
+  Checksum of_head(ByteView head, uint64_t number) const {
+    return digest_of(bodies, head) ^ number;
+  }
+
+  const DigestKey& bodies;
+  JobKey prefixes{};
+};
+
 struct FramePrefix {
   Checksum checksum = 0;  // Of the other fields.
   Checksum head_checksum = 0;
@@ -44,7 +57,7 @@ struct FramePrefix {
   uint8_t in_parts = 0;       // The body is, and starts after the bytes that were kept.
   uint8_t short_packets = 0;  // In a resume frame: its sender has a PacketLimit.
 
-  Checksum expected_checksum() const;
+  Checksum expected_checksum(const StreamKey& key) const;
   bool is_data() const { return kind < FrameKind::kAcknowledgement; }
 };
 
@@ -52,13 +65,14 @@ struct Resume {
   uint64_t kept_bytes = 0;
   bool short_packets = false;
 };
-FramePrefix resume_frame(uint64_t received, Resume resume = {});
 
 // The part of a stream that has not been acknowledged yet.
 class FrameQueue {
  public:
-  explicit FrameQueue(const DigestKey& body_key) : body_key_(body_key) {}
+  explicit FrameQueue(const StreamKey& key) : key_(key) {}
 
+  // It is not queued.
+  FramePrefix resume_frame(uint64_t received, Resume resume = {}) const;
   void push(ByteView head, Body body, FrameKind kind = FrameKind::kData, uint64_t received = 0);
   // Not written yet.
   uint64_t bytes() const { return bytes_; }
@@ -106,7 +120,7 @@ class FrameQueue {
   };
   class Gatherer;
 
-  const DigestKey& body_key_;
+  StreamKey key_;
   Fifo<Frame> frames_;
   uint64_t acknowledged_ = 0;
   size_t next_ = 0;            // The first of `frames_` that has not been written in full,
@@ -120,7 +134,7 @@ class FrameQueue {
 // Turns one peer's stream back into frames.
 class FrameParser {
  public:
-  FrameParser(JobRank from, const DigestKey& body_key) : from_(from), body_key_(body_key) {}
+  FrameParser(JobRank from, const StreamKey& key) : from_(from), key_(key) {}
 
   // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
   // saves a copy.
@@ -175,7 +189,7 @@ class FrameParser {
   void forget_frame();
 
   JobRank from_;
-  const DigestKey& body_key_;
+  StreamKey key_;
   bool damaged_ = false;
   bool refused_ = false;
   bool damage_untold_ = false;

@@ -54,7 +54,7 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelTimeoutMs);
   // A new socket has room for this. If it fails, so does the next read.
   const FramePrefix opening =
-      resume_frame(parser_.received(), {parser_.kept_bytes(), limit_.is_short()});
+      queue_.resume_frame(parser_.received(), {parser_.kept_bytes(), limit_.is_short()});
   const bool was_reset = send_some(socket.get(), bytes_of(opening)) < 0;
   connection_.emplace(poller, std::move(socket), id_.packed());
   connection_->relayed = relayed;

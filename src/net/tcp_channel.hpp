@@ -17,8 +17,11 @@ namespace lc::net {
 // present. Acknowledgements ride on frames, and go alone only if much or long has gone without one.
 class TcpChannel {
  public:
-  TcpChannel(ChannelId id, const DigestKey& body_key)
-      : id_(id), queue_(body_key), parser_(id.peer, body_key), io_(body_key) {}
+  TcpChannel(ChannelId id, JobRank self, const JobKey& key, const DigestKey& body_key)
+      : id_(id),
+        queue_(StreamKey::of(body_key, key, self, id.peer, id.lane)),
+        parser_(id.peer, StreamKey::of(body_key, key, id.peer, self, id.lane)),
+        io_(body_key) {}
 
   ChannelId id() const { return id_; }
   bool connected() const { return connection_.has_value(); }

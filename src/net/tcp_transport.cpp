@@ -37,10 +37,10 @@ void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, i
   self_ = self;
   directory_ = std::move(directory);
   body_key_ = body_key_of(key);
-  const JobKey own_key = is_detour_ ? derive_key(key, "fabric detour") : key;
-  dialer_.start(self, directory_, own_key);
+  key_ = is_detour_ ? derive_key(key, "fabric detour") : key;
+  dialer_.start(self, directory_, key_);
   express_.start(
-      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).express; }, own_key);
+      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).express; }, key_);
   if (wake_fd >= 0) poller_.add(wake_fd, EPOLLIN, kWakeTag);
   poller_.add(express_.fd(), EPOLLIN, kExpressTag);
   poller_.add(dialer_.fd(), EPOLLIN, kDialerTag);
@@ -70,7 +70,7 @@ TcpTransport::Channel& TcpTransport::channel(ChannelId id) {
     channels_.reserve(channels_.size() + 1);
     channels_.insert(shelved_.extract(rested));
   }
-  return channels_.try_emplace(id.packed(), id, body_key_).first->second;
+  return channels_.try_emplace(id.packed(), id, self_, key_, body_key_).first->second;
 }
 
 uint64_t TcpTransport::backlog_bytes() const {

@@ -91,6 +91,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::unique_ptr<TcpRails> rails_;  // Only if there are several.
   JobRank self_ = 0;
   Directory directory_;
+  JobKey key_{};
   DigestKey body_key_;
 
   std::unordered_map<uint64_t, Channel> channels_;  // By packed id.

@@ -8,7 +8,8 @@
 namespace lc::net {
 namespace {
 
-const DigestKey kKey;
+const DigestKey kBodyKey;
+const StreamKey kKey = StreamKey::of(kBodyKey, {}, 9, 0, Lane::kControl);
 
 // The stream is cut every `chunk` bytes, both as it leaves the queue and as it enters the parser.
 TEST(FrameStream, SurvivesBeingCutAnywhere) {
@@ -64,6 +65,23 @@ TEST(FrameStream, EndsAtTheFrameInWhichAnyBitHasChanged) {
     ASSERT_FALSE(FrameParser(9, kKey).feed(damaged, recorder)) << bit;
     ASSERT_LT(recorder.frames.size(), sent.size());
     ASSERT_TRUE(std::equal(recorder.frames.begin(), recorder.frames.end(), sent.begin())) << bit;
+  }
+}
+
+// Whoever makes these may even know the key of the bodies.
+TEST(FrameStream, EndsAtASoundFrameOfAnotherJobOrAnotherStream) {
+  for (const StreamKey& other : {StreamKey::of(kBodyKey, {1}, 9, 0, Lane::kControl),
+                                 StreamKey::of(kBodyKey, {}, 8, 0, Lane::kControl),
+                                 StreamKey::of(kBodyKey, {}, 9, 1, Lane::kControl),
+                                 StreamKey::of(kBodyKey, {}, 0, 9, Lane::kControl),
+                                 StreamKey::of(kBodyKey, {}, 9, 0, Lane::kBulk)}) {
+    FrameQueue queue(other);
+    queue.push(pattern(20, 1), {});
+    const Bytes stream = write_all(queue);
+    Recorder recorder;
+    EXPECT_FALSE(FrameParser(9, kKey).feed(stream, recorder));
+    EXPECT_EQ(recorder.frame_count, 0);
+    EXPECT_TRUE(FrameParser(9, other).feed(stream, recorder));
   }
 }
 
@@ -199,7 +217,7 @@ TEST(FrameStream, WithdrawsABodyThatHasChangedAndBlamesNoLink) {
 
 TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {
   FramePrefix prefix{.head_bytes = kMaxHeadBytes + 1};
-  prefix.checksum = prefix.expected_checksum();
+  prefix.checksum = prefix.expected_checksum(kKey);
   const ByteView stream = bytes_of(prefix);
   FrameParser parser(0, kKey);
   Recorder recorder;
