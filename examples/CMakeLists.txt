@@ -22,7 +22,7 @@ foreach(mpi openmpi mpich)
 endforeach()
 
 find_package(CLI11 REQUIRED)
-add_executable(example-md md/cell_grid.cpp md/frame.cpp md/main.cpp md/simulation.cpp md/snapshot.cpp)
+add_executable(example-md md/cell_grid.cpp md/disk.cpp md/frame.cpp md/main.cpp md/simulation.cpp md/snapshot.cpp)
 target_link_libraries(example-md PRIVATE latecomer CLI11::CLI11)
 
 # What `make demo` builds: all that the README uses, without the tests.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <complex>
-#include <fstream>
 #include <numbers>
 #include <numeric>
+#include <sstream>
+
+#include "disk.hpp"
 
 namespace md {
 namespace {
@@ -60,7 +62,8 @@ double strongest_wave(latecomer::Communicator& comm, std::span<const double> map
 
 }  // namespace
 
-// A step that is played again writes the same file again.
+// A step that is played again writes the same file again. One before a checkpoint is never played
+// again, so its frame must be on the disk first.
 void write_frame(latecomer::Communicator& comm, Simulation& simulation, const std::string& prefix) {
   const std::vector<Atom> own = simulation.own_atoms();
   std::vector<uint64_t> counts(comm.size());
@@ -71,12 +74,11 @@ void write_frame(latecomer::Communicator& comm, Simulation& simulation, const st
   if (comm.rank() != 0) return;
 
   std::ranges::sort(atoms, {}, &Atom::id);
-  const std::string name = prefix + "-" + std::to_string(simulation.step()) + ".xyz";
-  std::ofstream file(name);
-  file << atoms.size() << "\nstrongest wave " << wave / atoms.size() << '\n';
+  std::ostringstream text;
+  text << atoms.size() << "\nstrongest wave " << wave / atoms.size() << '\n';
   for (const auto& [id, at, velocity] : atoms)
-    file << "Ar " << at[0] << ' ' << at[1] << ' ' << at[2] << '\n';
-  if (!file.flush()) throw std::runtime_error("cannot write " + name);
+    text << "Ar " << at[0] << ' ' << at[1] << ' ' << at[2] << '\n';
+  write_whole(prefix + "-" + std::to_string(simulation.step()) + ".xyz", text.str());
 }
 
 }  // namespace md

@@ -169,8 +169,11 @@ void run_through_failures(const Options& options) {
       run_to_the_end(comm, options, first_rank, finished);
       return leave(comm);
     } catch (const latecomer::Failed& failed) {
-      if (failed.failure().cause != LC_CAUSE_LOST) throw;
+      // A rank that has left with an error of its own may be restarted too, and we have its part.
+      const bool is_loss = failed.failure().cause == LC_CAUSE_LOST;
+      if (!is_loss && failed.failure().cause != LC_CAUSE_ABORTED) throw;
       std::optional<Communicator> world = try_to_rejoin(comm, options);
+      if (!world && !is_loss) throw;
       if (!world && finished && !failed.failure().agreed) return;  // The rest have left.
       // The verdict may come after the error. A rank that the others have given up throws here.
       if (!world) comm.await_verdict();

@@ -1,45 +1,17 @@
 #include "snapshot.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <cmath>
 #include <fstream>
 #include <memory>
 #include <random>
+
+#include "disk.hpp"
 
 namespace md {
 namespace {
 
 constexpr double kLatticeConstant = 1.6795961913825073;  // For a density of 0.8442.
 constexpr Vec3 kBasis[] = {{0, 0, 0}, {0.5, 0.5, 0}, {0.5, 0, 0.5}, {0, 0.5, 0.5}};
-
-// A file or a folder, all of whose errors are exceptions.
-class OpenFile {
- public:
-  OpenFile(const std::filesystem::path& path, int flags)
-      : path_(path), fd_(checked(::open(path.c_str(), flags, 0666))) {}
-  OpenFile(const OpenFile&) = delete;
-  ~OpenFile() { ::close(fd_); }
-
-  template <typename T>
-  void write(std::span<const T> items) {
-    for (auto rest = std::as_bytes(items); !rest.empty();) {
-      rest = rest.subspan(checked(::write(fd_, rest.data(), rest.size())));
-    }
-  }
-  void sync() { checked(::fsync(fd_)); }
-
- private:
-  ssize_t checked(ssize_t result) const {
-    if (result >= 0) return result;
-    const int error = errno;
-    throw std::system_error(error, std::generic_category(), "cannot write " + path_.string());
-  }
-
-  std::filesystem::path path_;
-  int fd_;
-};
 
 template <typename T>
 void read(std::istream& in, std::span<T> items) {
@@ -48,14 +20,6 @@ void read(std::istream& in, std::span<T> items) {
 
 uint64_t checksum(const Snapshot& snapshot) {
   return fingerprint(std::as_bytes(std::span(snapshot.atoms))) ^ snapshot.step;
-}
-
-void remove_drafts_but(const std::filesystem::path& file, const std::string& kept) {
-  for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
-    const std::string name = entry.path();
-    const bool is_kept = !kept.empty() && name.starts_with(kept);
-    if (name.starts_with(file.string() + ".draft-") && !is_kept) std::filesystem::remove(name);
-  }
 }
 
 // Nodes may share a file system, and one that was paused may wake with an old draft at any point.
@@ -78,18 +42,7 @@ bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesy
   remove_drafts_but(file, of_this_step);
   const std::optional<Snapshot> saved = load(model, file);
   if (saved && saved->step >= snapshot.step) return true;
-  std::error_code error;
-  std::filesystem::rename(draft, file, error);
-  if (error == std::errc::no_such_file_or_directory) return false;
-  if (error) throw std::system_error(error, "cannot replace " + file.string());
-  return true;
-}
-
-// Where the file really is, or is to be. A rename would replace a link, and leave its target stale.
-std::filesystem::path behind_links(std::filesystem::path file) {
-  file = weakly_canonical(absolute(file));
-  while (is_symlink(file)) file = weakly_canonical(file.parent_path() / read_symlink(file));
-  return file;
+  return put_in_place(draft, file);
 }
 
 }  // namespace

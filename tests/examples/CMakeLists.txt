@@ -3,5 +3,5 @@ lc_program_tests(examples examples_test.py Allreduce Guides MolecularDynamics)
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(examples fortran_test.py Fortran GFortran CurrentGFortran Flang)
   set_tests_properties(examples.Flang PROPERTIES PROCESSORS 2)  # Mostly one compiler.
-  lc_program_tests(examples checkpoint_test.py Checkpoint LateVerdict)
+  lc_program_tests(examples checkpoint_test.py Checkpoint Frames LateVerdict)
 endif()

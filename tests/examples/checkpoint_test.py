@@ -12,11 +12,39 @@ from pathlib import Path
 from programs import BIN, ProgramTest, run, run_job
 
 
-class Checkpoint(ProgramTest):
+class FaultyDisk(ProgramTest):
     def setUp(self):
         super().setUp()
         self.faults = self.scratch / "faults.so"
         self.output_of(run("cc", "-shared", "-fPIC", Path(__file__).with_name("disk_faults.c"), "-o", self.faults))
+
+
+class Frames(FaultyDisk):
+    def md(self, *settings, steps=1):
+        return ["env", f"LD_PRELOAD={self.faults}", *settings, BIN / "example-md", "--lattice", "4", "--steps", str(steps),
+                "--report-every", "1", "--checkpoint-every", "1", "--frames", self.scratch / "frame"]
+
+    def test_one_is_on_the_disk_before_the_run_goes_on(self):
+        self.assertEqual(re.findall(r"disk: (.*)", run(*self.md()).stderr), ["write", "sync file", "rename", "sync folder"])
+
+    def test_a_writer_that_is_killed_at_any_call_leaves_a_finished_one_whole(self):
+        self.output_of(run(*self.md()))
+        whole = (self.scratch / "frame-1.xyz").read_text()
+        for call in range(4):
+            self.assertEqual(run(*self.md(f"FAULT_AT={call}", "FAULT_SIGNAL=9")).returncode, -9)
+            self.assertEqual((self.scratch / "frame-1.xyz").read_text(), whole)
+        self.output_of(run(*self.md()))
+        self.assertEqual([file.name for file in self.scratch.glob("frame*")], ["frame-1.xyz"])
+
+    def test_a_disk_that_is_full_once_loses_no_checkpoint(self):
+        once = ("sh", "-c", '[ $LATECOMER_RESTART_COUNT = 0 ] && export FAULT_AT=8; exec "$@"', "sh")
+        output = self.output_of(run_job(3, 3, *once, *self.md(steps=4), "--rejoin", 60, restarts=1))
+        self.assertEqual(re.findall(r"from step (\d+)", output), ["0", "2"])
+
+
+class Checkpoint(FaultyDisk):
+    def setUp(self):
+        super().setUp()
         self.start_from_step_1()
         self.calls = re.findall(r"disk: (.*)", run(*self.md(2)).stderr)
         self.assertIn("rename", self.calls)
