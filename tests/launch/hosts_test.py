@@ -270,6 +270,14 @@ class HostsThatFail(SshCluster):
         self.assertEqual(finished.returncode, 255)
         self.assertRegex(finished.stderr, "b: .*working folder /run/ours")
 
+    def test_a_dead_daemon_is_called_only_once_however_slow_the_login(self):
+        job = self.start_job("--hosts", "a,b", "--remote-shell", """sh -c 'sleep 1.1; exec ssh "$@"' sh""", "--",
+                             "sh", "-c", "echo up; [ $RANK = 0 ] || exec sleep 600")
+        await_ranks(job, 2)
+        os.kill(self.daemon_and_launcher_on("b")[0], signal.SIGKILL)
+        finished = self.finish(job)
+        self.assertEqual((finished.returncode, finished.stderr.count("calling again")), (255, 1), finished.stderr)
+
     def test_a_loss_of_power_without_a_spare_ends_the_command(self):
         job = self.start_job("--hosts", "a,b,c", "--grace", 1, "--", TESTS / "rejoiner", 1)
         self.assertEqual(job.stdout.readline(), "spares\n")
@@ -301,6 +309,11 @@ class HostsOfSlurm(SlurmCluster):
         finished = self.finish(self.allocate("--", "cat", stdin=subprocess.PIPE, text=False), data)
         self.assertEqual(finished.returncode, 0, finished.stderr)
         self.assertTrue(finished.stdout == data)
+
+    def test_a_limit_on_each_hosts_tasks_adds_no_rank(self):
+        self.output_of(self.finish(self.start("sbatch", "--wait", "--output=out", "--error=errors", "--nodes=2", "--ntasks=3",
+                                              "--ntasks-per-node=2", "--wrap", f"{LATECOMER} run --hosts slurm --label none -- hostname")))
+        self.assertEqual(lines_of((self.scratch / "out").read_text()), ["a", "a", "b"])
 
     def test_ranks_are_restarted_below_slurm(self):
         self.assertEqual(self.output_of(self.finish(self.allocate(*RESTARTS[2:]))), "again\n" * 3)

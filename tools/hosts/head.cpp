@@ -116,7 +116,9 @@ class Head {
 
   void listen_to(Link& link, Time now) {
     while (const std::optional<Message> message = link.remote.receive()) {
-      link.heard_of_at = link.machine.heard_at = now;
+      // That one says that the daemon is gone.
+      if (!std::holds_alternative<Goodbye>(*message))
+        link.heard_of_at = link.machine.heard_at = now;
       if (link.machine.state != kGone)
         std::visit([&](const auto& each) { handle(link.machine, each); }, *message);
     }

@@ -129,6 +129,16 @@ void give_tasks(const std::string& counts, std::vector<Host>& hosts) {
   if (host != hosts.end()) refuse(counts, "in SLURM_TASKS_PER_NODE leaves hosts out; give -n");
 }
 
+// With --ntasks-per-node, SLURM_TASKS_PER_NODE is only the most that a host may get.
+void cut_to_tasks(const std::string& tasks, std::vector<Host>& hosts) {
+  int64_t excess = -int64_t{parse_count(tasks)};
+  for (const Host& host : hosts) excess += host.ranks;
+  for (size_t host = hosts.size(); host-- > 0;) {
+    for (; excess > 0 && hosts[host].ranks > 1; --excess) --hosts[host].ranks;
+  }
+  if (excess != 0) refuse(tasks, "in SLURM_NTASKS does not fit SLURM_TASKS_PER_NODE; give -n");
+}
+
 }  // namespace
 
 std::vector<Host> parse_host_list(std::string_view text, uint32_t ranks_each) {
@@ -162,6 +172,8 @@ std::vector<Host> slurm_hosts(std::optional<uint32_t> ranks_each) {
   std::vector<Host> hosts = parse_host_list(*list, ranks_each.value_or(1));
   const auto tasks = environment_value("SLURM_TASKS_PER_NODE");
   if (!ranks_each && tasks) give_tasks(*tasks, hosts);
+  if (const auto all = environment_value("SLURM_NTASKS"); all && !ranks_each)
+    cut_to_tasks(*all, hosts);
   return hosts;
 }
 

@@ -66,7 +66,7 @@ std::optional<Message> RemoteHost::receive() {
     const Time now = monotonic_now();
     const bool may_live = !has_said_goodbye_ && !shell_.is_slurm();
     if (std::exchange(has_spoken_, false))
-      redials_until_ = may_live ? now + time_to_redial(now - *heard_at_) : now;
+      redials_until_ = may_live ? now + time_to_redial(now - *heard_at_) : Time(0);
   }
   return message;
 }

@@ -7,6 +7,7 @@
 #include <sys/sysmacros.h>
 
 #include <regex>
+#include <set>
 
 #include "base/environment.hpp"
 #include "base/folder.hpp"
@@ -41,10 +42,13 @@ bool is_a_copy_of_the_output(const struct stat& file) {
 
 Inherited kind_of(int fd) {
   using enum Inherited;
+  static const std::set<unsigned> kLikeNull = {3, 5, 7, 8,
+                                               9};  // With zero, full, random and urandom.
   struct stat file {};
   if (::fstat(fd, &file) != 0) return kUnknown;
   const int flags = ::fcntl(fd, F_GETFL);
-  const bool is_like_null = S_ISCHR(file.st_mode) && major(file.st_rdev) == MEM_MAJOR;
+  const bool is_like_null = S_ISCHR(file.st_mode) && major(file.st_rdev) == MEM_MAJOR &&
+                            kLikeNull.contains(minor(file.st_rdev));
   if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_PATH) != 0 || S_ISDIR(file.st_mode) ||
       is_like_null || is_a_copy_of_the_output(file) || leads_to_a_launcher(fd))
     return kNoInput;
