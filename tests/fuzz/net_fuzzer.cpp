@@ -16,7 +16,7 @@ namespace {
 
 constexpr JobKey kKey{1};
 const DigestKey kBodyKey;
-const StreamKey kKey{kBodyKey};
+const StreamKey kStreamKey{kBodyKey};
 
 struct WaryRecorder : Recorder {
   WaryRecorder() {
@@ -39,7 +39,7 @@ Bytes take_stream(FuzzedDataProvider& input) {
   for (uint64_t number = 0; input.remaining_bytes() > 0;) {
     const Bytes head = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 32);
     const Bytes body = take_bytes(input, input.ConsumeIntegral<uint8_t>());
-    FramePrefix prefix{.head_checksum = kKey.of_head(head, number),
+    FramePrefix prefix{.head_checksum = kStreamKey.of_head(head, number),
                        .body_checksum = digest_of(kBodyKey, body),
                        .body_bytes = body.size(),
                        .received = input.ConsumeIntegral<uint8_t>(),
@@ -48,7 +48,7 @@ Bytes take_stream(FuzzedDataProvider& input) {
                        .in_parts = input.ConsumeBool()};
     if (input.ConsumeBool()) prefix.body_bytes = input.ConsumeIntegral<uint64_t>();
     if (input.ConsumeBool()) prefix.head_bytes = input.ConsumeIntegral<uint32_t>();
-    prefix.checksum = prefix.expected_checksum(kKey);
+    prefix.checksum = prefix.expected_checksum(kStreamKey);
     number += prefix.kind == FrameKind::kResume ? 0 : 1;
     for (const ByteView part : {bytes_of(prefix), ByteView(head), ByteView(body)})
       WireWriter(stream).put_raw(part);
@@ -61,10 +61,10 @@ void fuzz_frames(FuzzedDataProvider& input) {
   const size_t chunk = input.ConsumeIntegralInRange(1, 64);
   const Bytes stream = take_stream(input);
   WaryRecorder whole;
-  const bool well_formed = FrameParser(0, kKey).feed(stream, whole);
+  const bool well_formed = FrameParser(0, kStreamKey).feed(stream, whole);
 
   WaryRecorder cut;
-  FrameParser parser(0, kKey);
+  FrameParser parser(0, kStreamKey);
   bool still_well_formed = true;
   for (ByteView rest = stream; !rest.empty();) {
     const std::span<std::byte> room = parser.body_room();
@@ -111,8 +111,8 @@ class FaultyStream {
 
  private:
   std::vector<Frame> sent_;
-  FrameQueue queue_{kKey};
-  FrameParser parser_{0, kKey};
+  FrameQueue queue_{kStreamKey};
+  FrameParser parser_{0, kStreamKey};
   Recorder recorder_;
 };
 
