@@ -73,6 +73,7 @@ void FailureMonitor::notify_if_failed() {
   if (notify == nullptr) return;
   std::string text;
   if_memory_allows([&] { text = describe_failure(process_, *group_, outcome_); });
+  if (tells_of_farewell_and_free(text)) return;  // Any call but a free still gets the mismatch.
   notify(outcome_.agreed ? outcome_.complaint.cause : LC_CAUSE_LOST,
          text.empty() ? "the communicator has failed" : text.c_str(), context);
 }

@@ -74,6 +74,11 @@ std::string describe_failure(const Process& process, const Group& group,
                      describe_reason(process, group, outcome, false));
 }
 
+bool tells_of_farewell_and_free(std::string_view description) {
+  const auto names = [&](const char* call) { return description.find(call) != std::string::npos; };
+  return names("called comm_free") && names("called allgather(1 x float32_pair)");
+}
+
 std::string describe_wait(const Process& process, const Group& group) {
   const protocol::Ledger& ledger = group.memory->ledger();
   const Seq oldest = ledger.committed() + 1;

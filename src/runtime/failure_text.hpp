@@ -17,6 +17,9 @@ std::string describe_failure(const Process& process, const Group& group, const R
 // The same, apart from any collective.
 std::string describe_failure(const Process& process, const Group& group,
                              const protocol::Outcome& outcome);
+// Whether it is of a mismatch that is only the end of a job in two languages. Ranks in Python make
+// one more call before they free: see python/latecomer/_lifetime.py.
+bool tells_of_farewell_and_free(std::string_view description);
 // What the oldest uncommitted operation lacks, as far as this node knows.
 std::string describe_wait(const Process& process, const Group& group);
 

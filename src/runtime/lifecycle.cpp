@@ -1,4 +1,5 @@
 #include "runtime/lifecycle.hpp"
+#include "runtime/failure_text.hpp"
 
 #include <numeric>
 #include <thread>
@@ -167,14 +168,10 @@ void stay_for_verdict(Communicator& part, Communicator& parent, bool had_parent_
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
-// Ranks in Python make one more call before they free: see python/latecomer/_lifetime.py.
 bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
   const lc_failure failure = comm.failure();
-  const auto names = [&](const char* call) {
-    return barrier.error.find(call) != std::string::npos;
-  };
   return failure.cause == LC_CAUSE_MISMATCH && failure.sequence == barrier.number &&
-         names("called comm_free") && names("called allgather(1 x float32_pair)");
+         tells_of_farewell_and_free(barrier.error);
 }
 
 void require_leave_to_go_on(Communicator& failed, const protocol::Outcome& outcome) {

@@ -52,6 +52,20 @@ class Jobs(ProgramTest):
                     ranks, nodes, f"comm = latecomer.init(); total = comm.allreduce(1.); {ending}; print('sum', total)")
                 self.assertEqual(self.output_of(finished).count(f"sum {ranks}"), ranks, ending)
 
+    def test_and_one_in_c_that_frees_last_hears_of_no_failure(self):
+        output = self.output_of(run_job(3, 3, *PYTHON, "-c", textwrap.dedent("""
+            import ctypes, os, sys, time, latecomer
+            from latecomer._native import Notify, lib
+            if os.environ["RANK"] == "0":
+                sys.exit(latecomer.init().free())
+            lib.lc_init(None, ctypes.byref(world := ctypes.c_void_p()))
+            lib.lc_comm_on_failure(world, notify := Notify(lambda *_: print("alarm")), None)
+            survives, limit_s = (ctypes.c_int * 3)(), time.monotonic() + 3
+            while os.environ["RANK"] == "2" and not survives[2] and time.monotonic() < limit_s:
+                lib.lc_find_survivors(world, survives), time.sleep(0.2)
+            print("status", lib.lc_comm_free(world))""")))
+        self.assertEqual((output.count("status 0"), "alarm" in output), (2, False), output)
+
     def test_but_not_if_one_has_left_out_a_call(self):
         finished = self.run_beside_c(2, 1, "latecomer.init().free()")
         for ending in "rank 0 exited with status 1", "rank 1 exited with status 2":

@@ -81,10 +81,11 @@ class MendedCallbacks(CallbacksTest):
     def test_a_callback_that_fails_after_a_wait_is_noticed(self):
         self.promise_no_wrong_sum("""
             later = torch.futures.Future()
-            time.sleep(0.3 * rank)
+            rank and dist.recv(torch.ones(1), 0)  # Within its line, the callback would wait for ever.
             first = start()
             if rank == 0:
                 first.then(lambda _: (later.wait()[0].wait(), 1 / 0, total(1)))
+                dist.send(torch.ones(1), 1)
             later.set_result([start()])
             show(lambda: total([10, 1][rank]))""")
 
