@@ -40,6 +40,15 @@ LC_API lc_status lc_declare_overdue(lc_request* request);
  * calls. */
 LC_API void lc_block_in_next_start(double timeout_s);
 
+/* For a binding that counts in rows: a block that is not empty is a mismatch unless its two ranks
+ * have given the same tag, from 0 to 32767. The other forms give 0. */
+LC_API lc_status lc_ialltoallv_tagged(lc_comm* comm, const void* in, const uint64_t* in_counts,
+                                      void* out, const uint64_t* out_counts, lc_type type, int tag,
+                                      lc_request** request);
+LC_API lc_status lc_igatherv_tagged(lc_comm* comm, const void* in, uint64_t in_count, void* out,
+                                    const uint64_t* out_counts, lc_type type, int root, int tag,
+                                    lc_request** request);
+
 /* Reduces `rows` vectors of `count` elements, which follow each other at `in`, as an allreduce of
  * as many ranks would. `out` may overlap them. */
 LC_API lc_status lc_reduce_rows(const void* in, uint32_t rows, void* out, uint64_t count,

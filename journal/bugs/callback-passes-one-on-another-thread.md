@@ -15,4 +15,7 @@ Telling Python when a turn has been taken would keep more overlap, but needs the
 **Tests.** The three that begin with `test_nor_if` in `torch.MendedCallbacks`. Each makes one interleaving certain, and gave the wrong sum before the fix.
 The test before them now joins its thread, which could otherwise still be in C++ as Python exits. The loop above then gave no sum in 900 rounds, under a like load.
 
+**Later.** We played each of that class's eleven programs 100 times in forked ranks, on three cores of a machine with a load of about 100. None gave a wrong outcome.
+Reading found one more way to fail, in a test itself. `test_a_callback_that_fails_after_a_wait_is_noticed` kept its callback from running within its line by a sleep of 0.3 s. With rank 0 made 0.35 s late, it hung. It now waits for a message.
+
 **Cost.** Callbacks of one function that run on different threads, and issue collectives, now overlap only after 1 s. That concerns futures of the program's own or of another back end. It was not timed.

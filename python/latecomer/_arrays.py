@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import functools
-import math
 import operator
 from typing import Any, Literal, get_args
 
@@ -49,10 +48,8 @@ _TYPE_CODES = {"uint8": TYPES.index("byte"),
 _PARTS = {"complex128": "float64", "complex64": "float32"}
 
 
-def label_of(type_name: str, row: tuple[int, ...] = ()) -> str | None:
-    """What the ranks must compare before a call, because the library is told another type, or counts no rows."""
-    if math.prod(row) != 1:
-        return f"rows of {row} x {type_name}"
+def label_of(type_name: str) -> str | None:
+    """What the ranks must compare before a call, because the library is told another type."""
     return None if type_name in _TYPE_CODES else type_name
 
 

@@ -14,7 +14,7 @@ from . import _interruptible, _usual
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
 from ._fields import Outputs, steady
-from ._labels import Block, bounded_arguments, halo_arguments
+from ._labels import Block, bounded_arguments, halo_arguments, tag_of_rows
 from ._lifetime import Handle, adopt
 from ._loan import Loan
 from ._native import Checkpoint, Config, lib
@@ -437,10 +437,9 @@ class Communicator:
         return [(rank, steady(self._handle, readable(array, "a block to send")), *tag)
                 for rank, array, *tag in blocks if rank is not None]
 
-    def _start(self, function: Any, arguments: tuple, given: np.ndarray, finish: Callable[[], Result],
-               outputs: Outputs | None = None, row: tuple[int, ...] = ()) -> Request[Result]:
-        """`row` is the shape of what the call's counts count, if the library cannot tell that from them."""
-        self._handle.compare(label_of(name_of(given.dtype), row))
+    def _start(self, function: Any, arguments: tuple, given: np.ndarray,
+               finish: Callable[[], Result], outputs: Outputs | None = None) -> Request[Result]:
+        self._handle.compare(label_of(name_of(given.dtype)))
         return (outputs or Outputs(self._handle)).start(function, arguments, given, finish)
 
     def _alltoall(self, given: np.ndarray, counts: Sequence[int], out_counts: Sequence[int],
@@ -448,8 +447,8 @@ class Communicator:
         given, outputs = steady(self._handle, given), Outputs(self._handle)
         result, received = self._joined(given, out_counts, out)
         arguments = (given.ctypes.data, self._listed(given, counts), outputs.add(result).ctypes.data, received,
-                     _movement(given)[1])
-        return self._start(lib.lc_ialltoallv, arguments, given, lambda: result, outputs, row)
+                     _movement(given)[1], tag_of_rows(row))
+        return self._start(lib.lc_ialltoallv_tagged, arguments, given, lambda: result, outputs)
 
     def _gather(self, given: np.ndarray, counts: Sequence[int] | None, root: int,
                 out: np.ndarray | None, row: tuple[int, ...] = ()) -> Request[Any]:
@@ -457,8 +456,8 @@ class Communicator:
         result, listed = self._joined(given, counts, out) if root == self.rank else (None, None)
         count, type_code = _movement(given)
         arguments = (given.ctypes.data, count, None if result is None else outputs.add(result).ctypes.data,
-                     listed, type_code, c_integer(root, "root"))
-        return self._start(lib.lc_igatherv, arguments, given, lambda: result, outputs, row)
+                     listed, type_code, c_integer(root, "root"), tag_of_rows(row))
+        return self._start(lib.lc_igatherv_tagged, arguments, given, lambda: result, outputs)
 
     def _scatter(self, given: np.ndarray | None, counts: Sequence[int] | None, root: int,
                  out: np.ndarray) -> Request[np.ndarray]:

@@ -9,6 +9,7 @@ from ._native import CAUSES, STATUSES, Failure, Suspicion, lib
 _FAREWELL_CALL = "allgather(1 x float32_pair)"
 _FAREWELL = re.compile(rf"rank (\d+) called {re.escape(_FAREWELL_CALL)}")
 _LABEL = re.compile(r"called halo|halo block.* 0 bytes")  # See _labels.py.
+_ROWS = re.compile(r", (?:gather|alltoall)\b.*block")
 
 
 class Error(RuntimeError):
@@ -59,7 +60,10 @@ def error_of(status: int, comm: int | None, message: bytes | None = None) -> Err
         error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
         _explain_early_exit(error, comm)
         if error.cause == "mismatch" and _LABEL.search(text) and error.exited_rank is None:
-            error.args = (f"{text} (ranks compare their dtypes by empty halo blocks, so those may differ, or their rows)",)
+            error.args = (f"{text} (ranks compare their dtypes by empty halo blocks, so those may differ. "
+                          "That of an empty array counts too, and is float64 for `np.array([])`)",)
+        elif error.cause == "mismatch" and _ROWS.search(text):
+            error.args = (f"{text} (the ranks' counts differ, or the shapes of their rows)",)
     missing, count = POINTER(c_int)(), c_size_t()
     if error.status == "startup" and comm and lib.lc_comm_missing(comm, byref(missing), byref(count)) == 0:
         error.missing_ranks = missing[: count.value]

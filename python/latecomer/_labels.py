@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import math
 import struct
 from ctypes import addressof, c_uint64
 from typing import Any, NamedTuple, Sequence
@@ -16,6 +17,7 @@ from ._native import BoundedBlock, TaggedBlock
 
 # The lower the tag, the shorter the list that may have it.
 _TAGS = range(16384, 32768)
+_PRIME = 16381  # The greatest below their number, so that no two powers of 2 are likely to meet.
 
 
 class Block(NamedTuple):
@@ -42,6 +44,13 @@ def bounded_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tupl
 def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
     """For an lc_ihalo_tagged that succeeds only if all ranks have the same label."""
     return (*_c_list(_spelled(label, (rank + 1) % size)), *_c_list(_spelled(label, (rank - 1) % size)))
+
+
+def tag_of_rows(shape: tuple[int, ...]) -> int:
+    """For the blocks of a call that counts in rows of this shape, where the library counts in elements."""
+    if math.prod(shape) == 1:
+        return 0
+    return _TAGS[functools.reduce(lambda code, length: 127 * code + length, shape) % _PRIME]
 
 
 def _labelled(blocks: Sequence[Block]) -> list[tuple[int, int, int, int]]:

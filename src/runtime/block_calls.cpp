@@ -59,10 +59,10 @@ void prepare_block_call(Request& request, const Group& group, const BlockCall& c
   require_buffer(in, input_bytes(group, call).value_or(0), "the input buffer");
   require_buffer(out, output_bytes(group, call).value_or(0), "the output buffer");
   walk(group, call, Side::kSent, [&](int peer, uint64_t offset, uint64_t bytes) {
-    request.sends.push_back({peer, 0, static_cast<const std::byte*>(in) + offset, bytes});
+    request.sends.push_back({peer, call.tag, static_cast<const std::byte*>(in) + offset, bytes});
   });
   walk(group, call, Side::kReceived, [&](int peer, uint64_t offset, uint64_t bytes) {
-    request.receives.push_back({peer, 0, static_cast<std::byte*>(out) + offset, bytes});
+    request.receives.push_back({peer, call.tag, static_cast<std::byte*>(out) + offset, bytes});
   });
   request.call =
       protocol::call_for(call.purpose, {.kind = protocol::Kind::kHalo}, call.type, call.root);

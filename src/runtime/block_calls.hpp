@@ -22,6 +22,7 @@ struct BlockCall {
   Counts received;
   lc_type type;
   int root = 0;
+  int tag = 0;  // Of all its blocks.
 };
 
 // On this rank, whether a buffer is used at all, and its size. All throw LC_ERR_ARGUMENT.

@@ -365,6 +365,11 @@ class Types(unittest.TestCase):
         for root in 0, 1:
             self.assert_mismatch(lambda doomed, own: doomed.gatherv(own, [len(own)] * comm.size, root), own)
 
+    def test_but_a_rank_without_rows_needs_no_shape(self):
+        counts = [int(rank != 1) for rank in RANKS]
+        rows = comm.gatherv(np.array([[comm.rank, 0.5]] * counts[comm.rank]), counts)
+        self.assertEqual(comm.rank or rows.tolist(), comm.rank or [[rank, 0.5] for rank in RANKS if rank != 1])
+
     def test_the_two_forms_of_halo_match_with_empty_blocks_too(self):
         right, left = (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size
         for count in 2, 0:
