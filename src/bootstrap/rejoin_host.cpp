@@ -272,14 +272,16 @@ bool RejoinHost::holds_a_place(const Selection& selection) const {
     return false;
   // When a cut heals, the last machines to call are not lost.
   const bool is_settled = noted_at_ - settled_at_ >= shortest_vacancy(own_.join.members);
-  const auto seems_lost = [](const Claim& claim) {
-    return claim.fate == Fate::kSilent && claim.is_blamed;
-  };
-  if (!is_settled || lost_.size() != claims_.size() || !std::ranges::all_of(claims_, seems_lost))
-    return true;
+  if (!is_settled || lost_.size() != claims_.size()) return true;
   // A program without a checkpoint may keep copies of its own, on any two machines.
   const bool may_lose_several =
       own_.has_spares != 0 && newest_of(losses_in(selection.chosen).left.marks).checkpoint;
+  // No verdict names a machine that falls silent after the failure.
+  const auto seems_lost = [&](const Claim& claim) {
+    const bool is_overdue = may_lose_several && vacancies_.lasted[claim.member] >= longest_silence_;
+    return claim.fate == Fate::kSilent && (claim.is_blamed || is_overdue);
+  };
+  if (!std::ranges::all_of(claims_, seems_lost)) return true;
   return !can_do_without(selection.chosen, may_lose_several ? claims_.size() : 1);
 }
 

@@ -18,7 +18,7 @@
 // vacant for a while. Its machine may then still be alive, with the only copy of some state, so the
 // place is *held* until a rank of the job is about to give up. The exceptions are a launcher that
 // has ended (tethers.hpp), and a silent machine that a verdict has blamed, if all other ranks have
-// their state (stock.hpp). With spares, several such machines may go at once, and so may a sick one
+// their state (stock.hpp). With spares, several silent ones may go at once, and so may a sick one
 // (strikes.hpp). All this only picks among lineups that keep the job in one piece: see lineup.hpp.
 
 #include <set>

@@ -74,6 +74,14 @@ class SparesAndState(JobWithSpares):
         self.assertEqual(self.await_line("restored"), ["5"])
         self.assert_next_world_has_spares(1, 3)
 
+    def test_also_if_the_second_falls_silent_too_late_for_the_verdict(self) -> None:
+        self.begin_saving("a,b,c,d,e,spare1,spare2")
+        self.lose_power("b")
+        self.await_line("failed")
+        self.lose_power("d")
+        self.assertEqual(self.await_line("restored"), ["5"])
+        self.assert_next_world_has_spares(1, 3)
+
     def test_but_keep_their_places_if_they_have_both(self) -> None:
         self.begin_saving("a,b,c,d,e,spare1,spare2")
         cut = self.cut_off("b", "c")
