@@ -1,5 +1,7 @@
 # Checkpoints in other nodes' memory
 
+[Another rule](which-checkpoint-is-newest.md) has since replaced the seals, lines and branches of this page.
+
 ## The problem
 
 After a rejoin the program had to supply its state. In a user's trial that took 35 of 208 lines, and its buddy, the next rank, would have died with the same node.

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 import random
+import signal
 import time
 import unittest
 from collections import defaultdict
@@ -42,6 +43,18 @@ class Histories(Puppets):
         self.split(ALL, EVEN, ODD)
         self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
         self.assertEqual(self.restore(ALL), ("LC_OK", 2))
+
+    def test_nor_does_one_that_restores_as_soon_as_it_resumes(self) -> None:
+        self.start(4, machines=False)
+        self.split(ALL, EVEN, ODD)
+        self.do(ALL, "save world 1")
+        self.signal(ODD, signal.SIGSTOP)
+        self.do(EVEN, "fail world", "LC_ERR_FAILED")
+        self.do(EVEN, "shrink")
+        self.do(EVEN, "save world 2")
+        self.tell(ODD, "restore part")
+        self.signal(ODD, signal.SIGCONT)
+        self.assertNotIn("LC_OK", [answer.status for answer in self.hear(ODD, None).values()])
 
     def test_a_split_whose_ranks_all_survive_restores_before_and_after_the_shrink(self) -> None:
         self.start(6, machines=False)

@@ -123,10 +123,13 @@ class Puppets(ProgramTest):
             self.do(world, "shrink")
         return world
 
+    def signal(self, ranks: Iterable[int], number: int) -> None:
+        for rank in ranks:
+            os.kill(self.pids[rank], number)
+
     def rejoin(self, killed: Iterable[int] = (), replaced: Iterable[int] = ()) -> None:
         self.story.append(f"kill {killed}, replace {replaced}")
-        for rank in killed:
-            os.kill(self.pids[rank], signal.SIGKILL)
+        self.signal(killed, signal.SIGKILL)
         for rank in replaced:
             self.launchers[rank].kill()
             self.launchers[rank].wait()

@@ -28,9 +28,13 @@ class Strays {
   struct Entry {
     const FailureMonitor* monitor;  // Null once it has ended.
     std::optional<RankSet> strays;  // From the failure on. They only ever become fewer.
+
+    bool has_failed() const;
   };
 
-  void update();
+  // The ranks of a healthy communicator are no strays.
+  void note_touch(const FailureMonitor& healthy);
+  void update(Entry& entry);
 
   std::mutex mutex_;
   std::list<Entry> entries_;

@@ -1,0 +1,62 @@
+# Which checkpoint is the newest
+
+## The problem
+
+Every save and restore took a number above any that its ranks knew, and the highest won. Such numbers can be compared only if any two sets of ranks that take one share a rank that remembers. Nothing ensured that.
+Lines, branches, forebears, generations and blame [each patched one exception](checkpoints-in-memory.md). After seven patches, independent testers (models) still got an older checkpoint with `LC_OK` in two ways, and none after a confirmed save in three.
+
+Two facts were behind all of them. **A restart destroyed knowledge along with the copies,** so the survivors had to guess what the dead could have done. And **a rank that was left out was never told** what had been saved in its name.
+
+## The rule
+
+[`marks.hpp`](../src/bootstrap/marks.hpp) has it, for ranks and launchers alike.
+
+1. A call passes two barriers. After the first, all hold their copies, and each rank makes a *mark*. After the second it succeeds, and erases.
+   So a confirmed save is marked at every member, and a marked one was whole. Nothing needs to be refuted.
+2. A mark outlasts the process, in a file that the launcher hands on. It stands for the members, and for a save also for the places that shrinks have left out.
+3. Each rejoin pools all marks, and gives each rank those that stand for its place.
+4. One mark follows another only if a rank has made both, or they stand for one place and a rejoin lies between them. A restore gives the checkpoint that follows all others which stand for its places.
+
+Only two things can then hide a mark, and each gives an error that changes nothing:
+
+- Replaced machines could have had a communicator to themselves. The rejoin then makes a mark without a checkpoint, which lasts until a save follows it. A shrink needs a majority where machines are replaced, so it takes a split, and every rank notes the fewest nodes that one has had.
+- Since the last rejoin, a communicator has failed whose other ranks could have shrunk it and saved ([`strays.hpp`](../src/runtime/checkpoints/strays.hpp)).
+
+## What else was considered
+
+Only the rule above was built. The others fell to a history on paper, or in the model.
+
+| Option | Why not |
+|---|---|
+| Only a quorum of the job may save | Halves, replicas and workers must go on saving. |
+| Order by the launchers' generation, then by number | It mends one find. Two replicas would be ordered by chance, and a restarted rank would still know nothing. |
+| One number for each place, merged by the maximum | After the halves of a world have saved, the merge gives one half's checkpoint to both. |
+| The launchers pool the marks, since they have them | What a host has heard may be a tenth of a second old, and a rank can shrink and save in that time. A round among the ranks is never stale. |
+| Keep one barrier, and refute unsealed attempts | Knowledge is then not monotonic: whoever passes a mark on must also pass on what refutes it. |
+| A restore makes no mark of its own | A checkpoint could not be moved to another split, and a failed save could outrank the one that was restored and copied anew. |
+| Any follower supersedes a mark, so that order is transitive | A failed save can link a confirmed one to a restore that knew of neither. The model shows an old checkpoint (`BUG_ANY_FOLLOWER_WILL_DO`). |
+| A restore stands for the left-out too | It then outranks their own split's save, of which it knew nothing (`BUG_A_RESTORE_STANDS_FOR_THE_LEFT_OUT`). |
+| A file of marks for each rank | Built first. One more descriptor a rank failed `Restarts.TethersTakeNoDescriptorsThatTheHostNeeds`, so they are in the file of stages. |
+
+## How it was checked
+
+**[The model](../models/marks.pml)** has four places, calls that are cut short, shrinks, splits, restarts and replacements, and asks every communicator after every step. It holds with four calls and two rejoins on halves (2.1 million states), and with three calls and one rejoin on nine sets (2.4 million). All 13 planted bugs show.
+It leaves out parts, the launcher's decision, and how a rank learns that it has been left out.
+
+It refuted one guess: that a job without splits which loses no memory always restores. A save is cut short with one mark. One half shrinks and restores the forerunner, and after a rejoin the other half restores that save. Neither then follows the other, and the error lasts until the next save.
+
+**[Histories on real processes](../tests/checkpoints/histories_test.py)** are played one call at a time, so a seed gives the same history on any machine. The test keeps its own books. An *error of caution* is one though the newest confirmed checkpoint was whole among the ranks.
+Seeds 100 to 131 had 60 moves each, with up to all ranks lost at once, and half of them a machine for each rank:
+
+COUNTS
+
+The tester's own load, with pauses, cuts and losses of power at random times, passed 12 seeds of 30 s: 10,600 saves and 800 restores.
+
+## What cannot be known
+
+- Ranks that are cut off from the rest cannot tell that from silence until their watchdog does. A restore on their split in that time may miss a save of the rest, if that has shrunk sooner. After a pause it cannot, since a resumed rank reads its alarms first.
+- `lc_comm_create` tells no other rank. If all machines of such a communicator are replaced at once, before its ranks have saved or rejoined with others, its checkpoint leaves no trace. To doubt after every loss of two machines would fail all jobs for that one.
+
+## Cost
+
+COST
