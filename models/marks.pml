@@ -23,7 +23,8 @@ Rank rank[4];
 byte world = ALL;
 byte owed[4];   /* For each place, one more than its newest confirmed checkpoint. Only checks read it. */
 byte calls, rejoins;
-bit replaces, has_split, has_lost_memory, has_faulted;
+short splits;   /* A bit for each set of ranks that has been one. */
+bit replaces, has_lost_memory, has_faulted;
 
 hidden byte p, m, n, pool[MARKS], top, newest, blank, stands;
 hidden byte is_certain, is_followed, holders, asked;
@@ -94,7 +95,7 @@ inline restore(among) {
   }
   /* Where no memory is lost, the whole job finds its own newest checkpoint. The exception is a save
      that was cut short, if one half has since restored it and the other its forerunner. */
-  assert(among != ALL || has_split || has_lost_memory ||
+  assert(among != ALL || splits || has_lost_memory ||
          (is_certain -> holders || newest == DOUBT : has_faulted && calls > 3 && rejoins > 0))
 }
 
@@ -139,7 +140,7 @@ end:
        fi;
        d_step {
          calls++;
-         has_split = has_split || comm != world;
+         splits = splits | (comm != world) << comm;
          has_faulted = has_faulted || finished != comm;
          if
          :: is_save -> merge(comm); newest = made; is_certain = true
@@ -218,7 +219,7 @@ end:
          stands = (count(blank) > 2 || count(blank) == 2 && has(blank, 0) -> ALL : 0);
 #endif
 #ifndef BUG_NO_DOUBT_OF_A_SPLIT
-         stands = stands | (has_split && count(blank) >= 2 -> blank : 0);
+         for (m : 3 .. ALL - 1) { stands = stands | (has(splits, m) && (m & blank) == m -> blank : 0) }
 #endif
          if
          :: stands -> number[made] = top; checkpoint[made] = DOUBT; members[made] = blank; pool[made] = stands; made++

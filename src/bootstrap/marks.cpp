@@ -8,6 +8,7 @@ namespace lc::bootstrap {
 namespace {
 
 constexpr int kBitsInAnEpoch = 40;
+constexpr size_t kMostSubgroups = 16;
 
 struct Run {
   JobRank first;
@@ -71,8 +72,17 @@ void Marks::add(const Mark& mark) {
   }
 }
 
+void Marks::add(const Subgroup& subgroup) {
+  const auto at = std::ranges::lower_bound(subgroups, subgroup);
+  if (at == subgroups.end() || *at != subgroup) subgroups.insert(at, subgroup);
+  if (subgroups.size() <= kMostSubgroups) return;
+  fewest_nodes = std::min(fewest_nodes, subgroups.back().nodes);
+  subgroups.pop_back();
+}
+
 void Marks::add(const Marks& other) {
   for (const Mark& mark : other.all) add(mark);
+  for (const Subgroup& subgroup : other.subgroups) add(subgroup);
   latest = std::max(latest, other.latest);
   fewest_nodes = std::min(fewest_nodes, other.fewest_nodes);
 }
@@ -86,6 +96,12 @@ void Marks::confirm(const Mark& mark) noexcept {
     if (mark.follows(earlier)) earlier.places.remove(mark.places);
   }
   std::erase_if(all, [](const Mark& each) { return each.places.empty(); });
+}
+
+bool Marks::may_miss_a_subgroup(const RankSet& left, uint32_t lost_nodes) const {
+  return lost_nodes >= fewest_nodes || std::ranges::any_of(subgroups, [&](const Subgroup& each) {
+           return each.nodes <= lost_nodes && !each.ranks.meets(left);
+         });
 }
 
 uint64_t Marks::end_of_epoch() const { return latest | ((uint64_t{1} << kBitsInAnEpoch) - 1); }

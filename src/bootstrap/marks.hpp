@@ -54,23 +54,35 @@ struct Mark {
   auto fields() { return std::tie(number, checkpoint, members, places); }
 };
 
+// A communicator of only some ranks, on several nodes. The others do not see what it saves.
+struct Subgroup {
+  uint32_t nodes = 0;
+  RankSet ranks;
+
+  auto operator<=>(const Subgroup&) const = default;
+  auto fields() { return std::tie(nodes, ranks); }
+};
+
 // What a rank knows of checkpoints, or several together.
 struct Marks {
   std::vector<Mark> all;  // By number.
   uint64_t latest = 0;    // No number above it has been used, by a call that has failed either.
-  // Of any communicator of only some ranks, if it has several. The others do not see what it saves.
-  uint32_t fewest_nodes = UINT32_MAX;
+  std::vector<Subgroup> subgroups;     // The smallest few, ascending.
+  uint32_t fewest_nodes = UINT32_MAX;  // Of all further ones.
 
   void add(const Mark& mark);
+  void add(const Subgroup& subgroup);
   void add(const Marks& other);
   void keep_those_for(const RankSet& places);
   // All its members have made `mark`.
   void confirm(const Mark& mark) noexcept;
+  // Whether a subgroup may have no rank but on the `lost_nodes` nodes that are not `left`.
+  bool may_miss_a_subgroup(const RankSet& left, uint32_t lost_nodes) const;
   // The last number before the next rejoin's.
   uint64_t end_of_epoch() const;
 
   bool operator==(const Marks&) const = default;
-  auto fields() { return std::tie(all, latest, fewest_nodes); }
+  auto fields() { return std::tie(all, latest, subgroups, fewest_nodes); }
 };
 
 struct Newest {

@@ -24,9 +24,9 @@ std::vector<CheckpointId> whole_checkpoints(std::vector<HeldPart> parts) {
 }
 
 bool keeps_checkpoints(const Stock& left, uint32_t lost_nodes) {
-  if (lost_nodes >= left.marks.fewest_nodes) return false;
-  const std::vector<CheckpointId> whole = whole_checkpoints(left.parts);
   const RankSet here = RankSet::of(left.ranks);
+  if (left.marks.may_miss_a_subgroup(here, lost_nodes)) return false;
+  const std::vector<CheckpointId> whole = whole_checkpoints(left.parts);
   return std::ranges::all_of(left.marks.all, [&](const Mark& mark) {
     if (mark.is_a_doubt() || std::ranges::binary_search(whole, mark.checkpoint)) return true;
     RankSet places = mark.places;

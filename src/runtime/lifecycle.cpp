@@ -124,12 +124,13 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   return make(parent.process(), id, std::move(members), {file}, algorithm, predecessor);
 }
 
-// It may save a checkpoint that no other rank hears of.
-void note_part(const Communicator& parent, std::span<const Rank> ranks) {
-  if (ranks.size() == parent.group().members.size()) return;
-  std::set<NodeId> nodes;
-  for (const Rank rank : ranks) nodes.insert(parent.group().layout().node_of(rank));
-  parent.process()->generation().checkpoints->note_subgroup(nodes.size());
+// Such a part may save a checkpoint that no other rank hears of. It has no nodes if it cannot.
+bootstrap::Subgroup subgroup_of(const Communicator& parent, std::span<const Rank> ranks) {
+  if (ranks.size() == parent.group().members.size()) return {};
+  std::vector<JobRank> members;
+  for (const Rank rank : ranks) members.push_back(parent.group().members[rank]);
+  const uint32_t nodes = checkpoints::count_nodes(members, parent.process()->roster().node_of);
+  return {nodes > 1 ? nodes : 0, bootstrap::RankSet::of(std::move(members))};
 }
 
 void note_parts(const Communicator& parent, const std::vector<SplitRequest>& requests) {
@@ -137,7 +138,11 @@ void note_parts(const Communicator& parent, const std::vector<SplitRequest>& req
   for (Rank rank = 0; rank < requests.size(); ++rank) {
     if (requests[rank].color >= 0) parts[requests[rank].color].push_back(rank);
   }
-  for (const auto& [color, ranks] : parts) note_part(parent, ranks);
+  bootstrap::Marks news;
+  for (const auto& [color, ranks] : parts) {
+    if (const auto subgroup = subgroup_of(parent, ranks); subgroup.nodes > 0) news.add(subgroup);
+  }
+  if (!news.subgroups.empty()) parent.process()->generation().checkpoints->learn(news);
 }
 
 std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_number,
@@ -272,7 +277,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
   };
   std::shared_ptr<Fd> file;
   together([&] {
-    note_part(parent, ranks);
+    parent.process()->generation().checkpoints->note_subgroup(subgroup_of(parent, ranks).nodes);
     file = std::make_shared<Fd>();
     own_file = offer_new_file(parent, *file);
   });

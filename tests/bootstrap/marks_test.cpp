@@ -76,6 +76,18 @@ TEST(Marks, AreKeptForThePlacesThatHaveNotMovedOn) {
   EXPECT_THAT(marks.all, ElementsAre());
 }
 
+TEST(Marks, OfManySubgroupsOnlyTheSizeIsKept) {
+  Marks marks;
+  for (JobRank first = 0; first < 300; first += 3)
+    marks.add(Subgroup{3, {{first, first + 1, first + 2}}});
+  EXPECT_LT(marks.subgroups.size(), 20);
+  RankSet left;
+  for (JobRank rank = 0; rank < 297; ++rank) left.push_back(rank);
+  EXPECT_TRUE(marks.may_miss_a_subgroup(left, 3));
+  left.push_back(297);
+  EXPECT_FALSE(marks.may_miss_a_subgroup(left, 2));
+}
+
 TEST(Marks, SetsOfRanksComeThroughTheWireAndStridesAreShort) {
   std::minstd_rand random(1);
   for (uint32_t turn = 0; turn < 200; ++turn) {

@@ -56,6 +56,9 @@ TEST(Stock, HoldingNothingWillDoOnlyIfNobodyHasSaved) {
 TEST(Stock, SeveralNodesMayHoldTheCheckpointOfASubgroup) {
   EXPECT_TRUE(keeps_checkpoints({.marks = {.fewest_nodes = 2}}, 1));
   EXPECT_FALSE(keeps_checkpoints({.marks = {.fewest_nodes = 2}}, 2));
+  const Marks halves{.subgroups = {{2, {{0, 1}}}, {2, {{2, 3}}}}};
+  EXPECT_TRUE(keeps_checkpoints({.ranks = {0, 2}, .marks = halves}, 2));
+  EXPECT_FALSE(keeps_checkpoints({.ranks = {0, 1}, .marks = halves}, 2));
 }
 
 }  // namespace

@@ -44,6 +44,31 @@ class Histories(Puppets):
         self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
         self.assertEqual(self.restore(ALL), ("LC_OK", 2))
 
+    def test_nor_does_one_whose_ranks_share_other_splits_with_the_rest(self) -> None:
+        self.start(4, machines=False)
+        self.split(ALL, ALL)
+        self.split(ALL, [0, 1], [2, 3])
+        self.split(ALL, EVEN, ODD)
+        self.do(ALL, "save world 1")
+        self.do(self.leave_out(ALL, *ODD), "save world 2")
+        self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
+
+    def test_a_split_with_a_survivor_gets_the_newest(self) -> None:
+        self.start(4, machines=False)
+        self.split(ALL, [0, 1])
+        self.do(self.leave_out(ALL, 1), "barrier world")
+        self.do([0, 1], "save part 1")
+        self.assertEqual(self.restore([0, 1], "part"), ("LC_OK", 1))
+
+    def test_a_duplicate_that_was_given_up_raises_no_doubt_after_the_shrink(self) -> None:
+        self.start(6, machines=False)
+        self.split(self.everyone, self.everyone)
+        self.do(self.everyone, "abort part", "LC_ERR_FAILED")
+        self.split(self.leave_out(self.everyone, 5), [0, 1])
+        self.do([0, 1], "save part 1")
+        self.leave_out(list(range(5)), 4, 3)
+        self.assertEqual(self.restore([0, 1], "part"), ("LC_OK", 1))
+
     def test_nor_does_one_that_restores_as_soon_as_it_resumes(self) -> None:
         self.start(4, machines=False)
         self.split(ALL, EVEN, ODD)
@@ -109,6 +134,7 @@ class HistoriesOfMachines(Puppets):
     def test_replacements_of_a_whole_split_raise_a_doubt_until_the_next_save(self) -> None:
         self.start(4, machines=True)
         self.do(ALL, "save world 1")
+        self.split(ALL, [0, 1], [2, 3])
         self.rejoin(replaced=ODD)
         self.assertEqual(self.restore(ALL), ("LC_OK", 1))
         self.split(ALL, EVEN, ODD)
@@ -172,6 +198,7 @@ class RandomHistories(Puppets):
         self.is_all_known = not self.saves_on_splits
         self.owed = dict.fromkeys(self.everyone, 0)
         self.copies = defaultdict(set)  # By rank, each a step and a part.
+        self.splits = []
         self.part_counts = {0: 0}  # By step.
         self.restores = self.errors_of_caution = 0
         self.make_world()
@@ -185,6 +212,7 @@ class RandomHistories(Puppets):
         self.parts = self.random.choice([[self.world[::2], self.world[1::2]], [self.world[1:]],
                                          [self.world[:size // 2], self.world[size // 2:]]])
         self.split(self.world, *self.parts)
+        self.splits += self.parts
 
     def draw_communicator(self, may_be_a_split: bool) -> tuple[list[int], str]:
         if may_be_a_split and self.random.random() < 0.5:
@@ -232,7 +260,7 @@ class RandomHistories(Puppets):
         replaced = []
         if self.MACHINES and 0 not in killed and 2 * len(killed) <= len(self.everyone) and self.random.random() < 0.6:
             killed, replaced = [], killed
-        self.is_all_known &= len(replaced) < 2
+        self.is_all_known &= not any(set(part) <= set(replaced) for part in self.splits)
         self.rejoin(killed, replaced)
         for rank in killed + replaced:
             self.copies[rank] = set()

@@ -16,7 +16,7 @@
 namespace {
 
 lc_comm* world = nullptr;
-lc_comm* part = nullptr;
+lc_comm* part = nullptr;  // The latest split. Earlier ones stay as they are.
 lc_request* open_save = nullptr;
 
 lc_status fail(lc_comm* comm) {

@@ -140,7 +140,7 @@ class CheckpointCall : public Stages {
     Head own{numbers.latest, numbers.fewest_nodes, own_.label.bytes};
     if (purpose_ == Purpose::kRestore) {
       Stock stock = store_->stock();
-      inventory_ = {false, to_bytes(std::move(stock.marks)), std::move(stock.parts)};
+      inventory_ = {false, to_bytes(Marks{std::move(stock.marks.all)}), std::move(stock.parts)};
       own.bytes = to_bytes(inventory_).size();
     }
     gather<Head>(request, {&own, 1}, heads_);
@@ -149,7 +149,8 @@ class CheckpointCall : public Stages {
   // The first stage has been committed, so a rank that was paused has read its alarms.
   void gather_inventories(Request& request) {
     Process& process = *comm_.process();
-    inventory_.has_strays = std::ranges::any_of(process.strays().groups(), [&](const auto& ranks) {
+    const std::vector<RankSet> strays = process.strays().beside(RankSet::of(group_.members));
+    inventory_.has_strays = std::ranges::any_of(strays, [&](const RankSet& ranks) {
       return could_save_after_a_shrink(ranks, process.roster().node_of,
                                        bootstrap::takes_replacements());
     });

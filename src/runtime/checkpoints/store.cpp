@@ -39,7 +39,7 @@ Stock Store::stock() const {
 
 Marks Store::numbers() const {
   const std::lock_guard lock(mutex_);
-  return {{}, marks_.latest, marks_.fewest_nodes};
+  return {.latest = marks_.latest, .fewest_nodes = marks_.fewest_nodes};
 }
 
 Copy Store::copy_of(const HeldPart& label) const {
@@ -96,13 +96,15 @@ Store::Pool Store::pool(bootstrap::Exchange& exchange) const {
 
 void Store::take_share(Pool pool, const bootstrap::Roster& roster) {
   const uint64_t end = pool.marks.end_of_epoch();
-  Mark doubt{.number = end, .members = pool.blank, .places = pool.blank};
+  RankSet everyone;
+  everyone.resize(roster.node_of.size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  RankSet left = everyone;
+  left.remove(pool.blank);
   if (could_save_after_a_shrink(pool.blank, roster.node_of, /*needs_majority=*/true)) {
-    doubt.places.resize(roster.node_of.size());
-    std::iota(doubt.places.begin(), doubt.places.end(), 0);
-    pool.marks.add(doubt);
-  } else if (count_nodes(pool.blank, roster.node_of) >= pool.marks.fewest_nodes) {
-    pool.marks.add(doubt);
+    pool.marks.add(Mark{end, {}, pool.blank, everyone});
+  } else if (pool.marks.may_miss_a_subgroup(left, count_nodes(pool.blank, roster.node_of))) {
+    pool.marks.add(Mark{end, {}, pool.blank, pool.blank});
   }
   pool.marks.keep_those_for({{roster.self}});
   learn(pool.marks);

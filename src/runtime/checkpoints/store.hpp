@@ -39,6 +39,7 @@ class Store {
   Copy copy_of(const HeldPart& label) const;
 
   void learn(const Marks& marks);
+  // One that other ranks were not told of. They learn its size with the next save or restore.
   void note_subgroup(uint32_t nodes);
   void note_number(uint64_t number);
   void hold(std::span<const Copy> copies);

@@ -9,32 +9,38 @@ namespace {
 
 RankSet members_of(const FailureMonitor& monitor) { return RankSet::of(monitor.group()->members); }
 
+bool is_a_successor(const FailureMonitor& monitor) {
+  return monitor.group()->memory->place().generation > 0;
+}
+
 }  // namespace
 
 void Strays::watch(const FailureMonitor& monitor) {
   const std::lock_guard lock(mutex_);
-  note_touch(monitor);
-  entries_.push_back({&monitor});
+  const auto entry = entries_.insert(entries_.end(), {&monitor});
+  retry_on_bad_alloc([&] { excuse_members(entry); });
 }
 
 void Strays::note_end(const FailureMonitor& monitor, bool is_orderly) noexcept {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(entries_, &monitor, &Entry::monitor);
   if (entry == entries_.end()) return;
-  retry_on_bad_alloc([&] { is_orderly ? note_touch(monitor) : update(*entry); });
+  retry_on_bad_alloc([&] { is_orderly ? excuse_members(entry) : update(entry); });
   entry->monitor = nullptr;
   if (is_orderly || !entry->strays) entries_.erase(entry);
   std::erase_if(entries_, [](const Entry& each) { return !each.monitor && each.strays->empty(); });
 }
 
-std::vector<RankSet> Strays::groups() {
+std::vector<RankSet> Strays::beside(const RankSet& restorers) {
   const std::lock_guard lock(mutex_);
   std::vector<RankSet> groups;
-  for (Entry& entry : entries_) {
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     update(entry);
-    if (entry.strays && !entry.strays->empty()) groups.push_back(*entry.strays);
+    // A survivor among the restorers knows better than a rank that was blamed.
+    if (!entry->strays || (entry->blames_this_rank && entry->strays->meets(restorers))) continue;
+    groups.emplace_back(*entry->strays).remove(restorers);
   }
-  // Survivors wait for one that has yet to shrink.
+  // Survivors wait for one that has yet to shrink, and it counts as having done so.
   for (const Entry& entry : entries_) {
     if (entry.monitor == nullptr || !entry.monitor->is_awaited()) continue;
     const RankSet survivors = RankSet::of(entry.monitor->survivors());
@@ -47,27 +53,32 @@ bool Strays::Entry::has_failed() const {
   return strays || monitor->outcome() != nullptr || monitor->group()->memory->ledger().frozen();
 }
 
-void Strays::note_touch(const FailureMonitor& healthy) {
-  for (Entry& entry : entries_) {
-    if (!entry.has_failed()) continue;
-    if (!entry.strays) entry.strays = members_of(*entry.monitor);
-    if (!entry.strays->empty()) entry.strays->remove(members_of(healthy));
+// Ranks that go on with this one after a loss are taken not to go on without it as well.
+void Strays::excuse_members(Entries::iterator successor) {
+  if (!is_a_successor(*successor->monitor)) return;
+  const RankSet members = members_of(*successor->monitor);
+  for (Entry& older : std::ranges::subrange(entries_.begin(), successor)) {
+    if (!older.has_failed()) continue;
+    if (!older.strays) older.strays = members_of(*older.monitor);
+    older.strays->remove(members);
   }
 }
 
-// The blamed cannot go on, and a successor speaks for the rest.
-void Strays::update(Entry& entry) {
-  if (!entry.has_failed()) return;
-  if (!entry.strays) entry.strays = members_of(*entry.monitor);
-  if (entry.monitor != nullptr) {
-    const RankSet survivors = RankSet::of(entry.monitor->survivors());
-    std::erase_if(*entry.strays, [&](JobRank rank) {
-      return entry.monitor->has_made_its_successor() || !survivors.contains(rank);
+// The blamed cannot go on, and the communicator's own successor speaks for the rest.
+void Strays::update(Entries::iterator entry) {
+  if (!entry->has_failed()) return;
+  if (const FailureMonitor* monitor = entry->monitor) {
+    const RankSet survivors = RankSet::of(monitor->survivors());
+    const Group& group = *monitor->group();
+    entry->blames_this_rank = !survivors.contains(group.members[group.info.rank]);
+    if (!entry->strays) entry->strays = survivors;
+    std::erase_if(*entry->strays, [&](JobRank rank) {
+      return monitor->has_made_its_successor() || !survivors.contains(rank);
     });
   }
-  for (const Entry& other : entries_) {
-    if (entry.strays->empty()) return;
-    if (!other.has_failed()) entry.strays->remove(members_of(*other.monitor));
+  for (const Entry& younger : std::ranges::subrange(std::next(entry), entries_.end())) {
+    if (!younger.has_failed() && is_a_successor(*younger.monitor))
+      entry->strays->remove(members_of(*younger.monitor));
   }
 }
 

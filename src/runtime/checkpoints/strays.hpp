@@ -21,23 +21,24 @@ class Strays {
   void watch(const FailureMonitor& monitor);
   void note_end(const FailureMonitor& monitor, bool is_orderly) noexcept;
 
-  // For each failed communicator, those that may have gone on with it.
-  std::vector<RankSet> groups();
+  // For each failed communicator, the ranks that may have gone on with it, unknown to `restorers`.
+  std::vector<RankSet> beside(const RankSet& restorers);
 
  private:
   struct Entry {
     const FailureMonitor* monitor;  // Null once it has ended.
     std::optional<RankSet> strays;  // From the failure on. They only ever become fewer.
+    bool blames_this_rank = false;
 
     bool has_failed() const;
   };
+  using Entries = std::list<Entry>;
 
-  // The ranks of a healthy communicator are no strays.
-  void note_touch(const FailureMonitor& healthy);
-  void update(Entry& entry);
+  void excuse_members(Entries::iterator successor);
+  void update(Entries::iterator entry);
 
   std::mutex mutex_;
-  std::list<Entry> entries_;
+  Entries entries_;  // The oldest first.
 };
 
 }  // namespace lc::runtime::checkpoints
