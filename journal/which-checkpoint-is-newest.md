@@ -19,7 +19,7 @@ Two facts were behind all of them. **A restart destroyed knowledge along with th
 
 Only two things can then hide a mark, and each gives an error that changes nothing:
 
-- Replaced machines could have had a communicator to themselves. The rejoin then makes a mark without a checkpoint, which lasts until a save follows it. A shrink needs a majority where machines are replaced, so it takes a split, and every rank notes the fewest nodes that one has had.
+- Replaced machines could have had a communicator to themselves. The rejoin then makes a mark without a checkpoint, which lasts until a save follows it. A shrink needs a majority where machines are replaced, so it takes a split, and every rank notes the 16 smallest, and the size of the next.
 - Since the last rejoin, a communicator has failed whose other ranks could have shrunk it and saved ([`strays.hpp`](../src/runtime/checkpoints/strays.hpp)).
 
 ## What else was considered
@@ -40,7 +40,7 @@ Only the rule above was built. The others fell to a history on paper, or in the 
 
 ## How it was checked
 
-**[The model](../models/marks.pml)** has four places, calls that are cut short, shrinks, splits, restarts and replacements, and asks every communicator after every step. It holds with four calls and two rejoins on halves (2.1 million states), and with three calls and one rejoin on nine sets (2.4 million). All 13 planted bugs show.
+**[The model](../models/marks.pml)** has four places, calls that are cut short, shrinks, splits, restarts and replacements, and asks every communicator after every step. It holds with four calls and two rejoins on halves (2.4 million states), and with three calls and one rejoin on nine sets (3.4 million), of which CI searches only two calls. All 13 planted bugs show.
 It leaves out parts, the launcher's decision, and how a rank learns that it has been left out.
 
 It refuted one guess: that a job without splits which loses no memory always restores. A save is cut short with one mark. One half shrinks and restores the forerunner, and after a rejoin the other half restores that save. Neither then follows the other, and the error lasts until the next save.
@@ -48,15 +48,24 @@ It refuted one guess: that a job without splits which loses no memory always res
 **[Histories on real processes](../tests/checkpoints/histories_test.py)** are played one call at a time, so a seed gives the same history on any machine. The test keeps its own books. An *error of caution* is one though the newest confirmed checkpoint was whole among the ranks.
 Seeds 100 to 131 had 60 moves each, with up to all ranks lost at once, and half of them a machine for each rank:
 
-COUNTS
+| | Restores | Older than owed, with `LC_OK` | Errors of caution |
+|---|---|---|---|
+| The old rule | 846 | 45 | 47 |
+| The new one, as first landed | 846 | 0 | 39 |
+| The new one | 846 | 0 | 10 |
+
+Two things made the last difference. A rank that was blamed no longer doubts if a survivor restores with it. And a rejoin asks whether a split lay wholly on the replaced machines, where it had asked only whether one was so small.
+With the first version, a second reading found a wrong restore that no seed had: any healthy communicator excused its ranks from being strays, so the rows of a grid hid from a column that the world had gone on. Only a younger shrink does so now.
 
 The tester's own load, with pauses, cuts and losses of power at random times, passed 12 seeds of 30 s: 10,600 saves and 800 restores.
 
 ## What cannot be known
 
 - Ranks that are cut off from the rest cannot tell that from silence until their watchdog does. A restore on their split in that time may miss a save of the rest, if that has shrunk sooner. After a pause it cannot, since a resumed rank reads its alarms first.
+- Ranks that have shrunk a communicator with this one are taken not to shrink an older one without it as well. Otherwise every duplicate that a program gives up after a loss would be a doubt.
 - `lc_comm_create` tells no other rank. If all machines of such a communicator are replaced at once, before its ranks have saved or rejoined with others, its checkpoint leaves no trace. To doubt after every loss of two machines would fail all jobs for that one.
 
 ## Cost
 
-COST
+A save of 1 kB on four emulated nodes under `--max-restarts` took 208, 209 and 214 µs, against 175, 180 and 141 µs: a barrier, and a write to the file. At 1 MB it took 1.74, 1.42 and 1.28 ms, against 1.23, 1.30 and 1.30 ms. Those are medians of 400, taken in turn on a busy machine.
+Start-up under `--max-restarts`, and each rejoin, has one more round. None of this has been run on a large job.
