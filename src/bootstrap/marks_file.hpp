@@ -15,7 +15,7 @@ void hand_on_marks(const Fd& earlier_stages, const Fd& stages);
 class MarksFile {
  public:
   // After begin_stage.
-  explicit MarksFile(Stage stage);
+  explicit MarksFile(Stage stage) : stage_(stage) {}
 
   // Nothing if no process on this machine has written it.
   std::optional<Marks> read() const;
@@ -23,7 +23,6 @@ class MarksFile {
 
  private:
   Stage stage_;
-  Fd file_;
 };
 
 }  // namespace lc::bootstrap

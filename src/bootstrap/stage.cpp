@@ -81,14 +81,9 @@ bool is_a_stages_file(int fd) {
   return (::fcntl(fd, F_GET_SEALS) & (kSeals | F_SEAL_GROW)) == kSeals;
 }
 
-int stages_fd() {
+int checked_stages_fd() {
   launcher_socket(kLauncherFdVariable);  // It may be of another version.
-  const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
-  if (is_a_stages_file(fd)) return fd;
-  throw Error(LC_ERR_STARTUP,
-              fmt::format("the launcher's file ({}={}) is gone: a program that was run in between "
-                          "must leave inherited descriptors open",
-                          kStagesFdVariable, fd));
+  return stages_fd();
 }
 
 bool has_ended(pid_t pid) { return pid != 0 && ::kill(pid, 0) != 0 && errno == ESRCH; }
@@ -159,7 +154,7 @@ class StagesFile {
     return lock;
   }
 
-  const int fd_ = stages_fd();
+  const int fd_ = checked_stages_fd();
 };
 
 // Never zero. Two texts have the same one with a chance of 2^-63.
@@ -290,7 +285,8 @@ void require_living_rank() {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
   is_marked = true;
-  if (Header header; ::pread(stages_fd(), &header, sizeof header, 0) > 0 && header.has_ended) {
+  if (Header header;
+      ::pread(checked_stages_fd(), &header, sizeof header, 0) > 0 && header.has_ended) {
     throw Error(LC_ERR_STARTUP, "this program's rank has ended, and the launcher starts it anew");
   }
 }
@@ -302,6 +298,15 @@ Header header_of(const Fd& file) {
 }
 
 }  // namespace
+
+int stages_fd() {
+  const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
+  if (is_a_stages_file(fd)) return fd;
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("the launcher's file ({}={}) is gone: a program that was run in between "
+                          "must leave inherited descriptors open",
+                          kStagesFdVariable, fd));
+}
 
 Fd create_stages_file() {
   Fd file(::memfd_create("launcher-stages", MFD_CLOEXEC | MFD_ALLOW_SEALING));

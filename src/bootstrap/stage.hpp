@@ -30,6 +30,8 @@ inline constexpr const char* kFuseFdVariable = "LATECOMER_INTERNAL_FUSE_FD";
 // An empty file in memory, which a restartable process holds from its first stage on.
 inline constexpr const char* kProgramMark = "latecomer-program";
 
+// A rank's. Make no copy of it: to close one would end this process's locks on the file.
+int stages_fd();
 // For the launcher, each time that it starts a rank.
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.

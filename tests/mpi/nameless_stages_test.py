@@ -113,6 +113,10 @@ class NamelessStages(ProgramTest):
                      LATECOMER_STAGE=b meet b'''
         self.assertEqual(self.met(script), ["a", "a", "b", "b"], self.job.stderr)
 
+    def test_nor_is_a_program_that_has_made_and_freed_a_world(self):
+        for restarts in 0, 1:
+            self.assertEqual(self.met(f'"{BIN}/example-allreduce" >/dev/null && meet a', restarts), ["a", "a"], self.job.stderr)
+
     def test_nor_is_a_tools_forked_worker_that_loads_the_library(self):
         worker = "os.fork() or (ctypes.CDLL(os.environ['LIBRARY']), os._exit(0)); os.wait()"
         self.assertEqual(self.met(f'"$0" -c "import ctypes, os; {worker}" && meet a'), ["a", "a"], self.job.stderr)
