@@ -210,6 +210,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   const Table table = exchange_->allgather(mine);
   const Introductions all = read_introductions(table, roster_.self, mine);
   for (const Introduction& each : all.runs) commands_.push_back(each.command);
+  does_any_rejoin_ = std::ranges::any_of(all.runs, &Introduction::rejoins);
   require_one_job(all.runs);
   require_same_rounds(all);
   form_nodes(all);
@@ -294,7 +295,7 @@ net::Rails Discovery::find_addresses(const Introductions& all, const Settings& s
   const auto [ip, obstacle] = try_addresses(*this, leaders, own_site, ips, settings);
   if (obstacle.empty()) return choose_rails(*this, leaders, own_site, ips, ip, settings);
   const std::string text = "the job cannot form: " + obstacle;
-  if (std::ranges::any_of(all.runs, &Introduction::rejoins)) throw Interrupted(text);
+  if (does_any_rejoin_) throw Interrupted(text);
   throw Error(LC_ERR_STARTUP, text);
 }
 

@@ -35,6 +35,7 @@ class Discovery {
   const net::Rails& rails() const { return roster_.rails; }
   uint32_t node_count() const { return leaders_.size(); }
   bool node_spans_containers() const { return node_spans_containers_; }
+  bool does_any_rejoin() const { return does_any_rejoin_; }
   // Those that the ranks have, as in their Stages.
   const std::vector<uint64_t>& commands() const { return commands_; }
   // As in Nodes.
@@ -71,6 +72,7 @@ class Discovery {
   bool node_spans_containers_ = false;
   bool any_node_spans_containers_ = false;
   std::optional<std::pair<JobRank, JobRank>> kept_apart_;
+  bool does_any_rejoin_ = false;
   bool between_rounds_ = true;
 };
 

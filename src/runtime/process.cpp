@@ -148,7 +148,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     world_file_ = shm::create_shared_file("latecomer-comm");
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
-    if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();
+    if (so_far.self == 0 && !discovery.does_any_rejoin())
+      trace_folder_.skip_places_of_other_processes();
     if (stage.command != 0) stage.is_ahead = bootstrap::has_had_a_program(discovery.commands());
     roster_ = discovery.join(
         {transport->address(), control_socket_->endpoint(),

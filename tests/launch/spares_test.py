@@ -108,6 +108,12 @@ class SparesAndState(JobWithSpares):
 
 
 class SparesTakePlaces(JobWithSpares):
+    def test_a_new_node_0_does_not_go_to_the_recordings_disk_before_it_has_joined(self):
+        self.begin("a,b,c,spare1", before="export LATECOMER_TRACE=trace-$(hostname);")
+        self.lose_power("a")
+        self.assert_next_world_has_spares(0)
+        self.assertEqual([claim.parent.name for claim in self.scratch.glob("trace-*/.claim")], ["trace-a"])
+
     def test_of_a_host_that_cannot_be_started(self):
         self.lab.filter(self.names.index("a"), "tcp dport 22 reject with tcp reset")
         self.launch("a:2,b,c,spare1")
