@@ -130,6 +130,7 @@ BlockPool& CommMemory::add_pool() {
 
 // Boards keep their pages: a paused player relies on their stamps.
 bool CommMemory::trim_after(Seq seq) {
+  ledger().commit_through(ledger().last_decided_alone());
   const Seq over = reusable(std::min(ledger().committed(), completed_by_all()));
   if (over < seq) return false;
   header_->results.trim(blocks_, over);

@@ -67,7 +67,7 @@ bool is_merged_by_node(const protocol::Layout& layout, const protocol::Call& cal
 
 // ---- Opening ----
 
-uint64_t Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
+void Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
   seq_ = seq;
   call_ = call;
   outgoing_.clear();
@@ -95,7 +95,7 @@ uint64_t Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
     remotes_.push_back({static_cast<uint32_t>(outgoing_.size() - 1), {.bytes = room}, blocks});
     bytes += in_lines(room);
   }
-  return Outbox::directory_bytes(outgoing_.size()) + bytes + plan_shipments();
+  bytes_ = Outbox::directory_bytes(outgoing_.size()) + bytes + plan_shipments();
 }
 
 // Node by node from the next one on, so that not all send to the same at once. Returns their bytes.

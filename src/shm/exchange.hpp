@@ -51,9 +51,10 @@ class Exchange final : public script::Buffers {
 
   // ---- For the rank ----
 
-  // Begins another exchange. Returns the bytes that `open` needs for it.
-  uint64_t plan(Seq seq, const protocol::Call& call, BlockLists lists);
+  // Begins another exchange, for which `open` needs a block of `bytes()`.
+  void plan(Seq seq, const protocol::Call& call, BlockLists lists);
   const Routes& routes() const { return routes_; }
+  uint64_t bytes() const { return bytes_; }
   // Packs the parcels, before the rank enters. `script` is null if there are no remote peers.
   void open(BlockLists lists, Address block, std::shared_ptr<const script::Script> script);
 
@@ -136,6 +137,7 @@ class Exchange final : public script::Buffers {
   CommMemory& memory_;
   const CommInfo& info_;
   Seq seq_ = 0;
+  uint64_t bytes_ = 0;
   protocol::Call call_;
   std::vector<Outbox::Item> outgoing_;  // These two are by peer.
   std::vector<Incoming> incoming_;

@@ -20,7 +20,8 @@ shm::Exchange& Exchanges::open(Seq seq, const protocol::Call& call, const shm::B
   LC_CHECK(free != exchanges_.end());
   std::unique_ptr<shm::Exchange>& exchange = *free;
   if (!exchange) exchange = std::make_unique<shm::Exchange>(memory_, group_.info);
-  const shm::Address block = lend(seq, exchange->plan(seq, call, lists));
+  exchange->plan(seq, call, lists);
+  const shm::Address block = lend(seq, exchange->bytes());
   const shm::Exchange::Routes& routes = exchange->routes();
   const auto build = [&] {
     return script::exchange_script(group_.layout(), group_.info.rank, routes.peers,
@@ -37,7 +38,7 @@ shm::Address Exchanges::lend(Seq seq, uint64_t bytes) {
   const bool takes_turns = bytes <= kMiB && memory_.local_ranks() > engine::kTeamRanks;
   const Seq over = memory_.completed_by_all(latest_[takes_turns ? 1 : 0]);
   latest_ = {seq, latest_[0]};
-  if (!pool_) pool_ = std::make_unique<shm::BlockPool>();
+  if (pool_ == nullptr) pool_ = &memory_.add_pool();
   return pool_->lend(memory_.file(), bytes, seq, over).address;
 }
 

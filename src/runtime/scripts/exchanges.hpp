@@ -107,7 +107,7 @@ class Exchanges {
   shm::CommMemory& memory_;
 
   std::array<std::unique_ptr<shm::Exchange>, protocol::kWindow> exchanges_;
-  std::unique_ptr<shm::BlockPool> pool_;
+  shm::BlockPool* pool_ = nullptr;
   std::array<Seq, 2> latest_{};  // The newer first.
   script::Cache<shm::Exchange::Routes> scripts_;
 

@@ -149,7 +149,7 @@ void FrameCarrier::on_body(const net::Body& body) {
   const auto found = std::ranges::find(arrivals_, body.owner.get(), [](const Arrival& arrival) {
     return static_cast<const Counted*>(arrival.block.get());
   });
-  LC_CHECK(found != arrivals_.end());
+  if (found == arrivals_.end()) return;  // Its communicator has been freed.
   const Arrival arrival = std::move(*found);
   arrivals_.erase(found);
   if (arrival.admission.answer == Answer::kWanted) {
@@ -163,7 +163,7 @@ bool FrameCarrier::has_early_crates() const {
   return std::ranges::any_of(early_, [](const Arrival& early) { return is_for_dock(early.head); });
 }
 
-bool FrameCarrier::offer_early() {
+void FrameCarrier::drop_used() {
   std::erase_if(in_use_, [](const Arrival& used) {
     const Seq seq = used.head.seq;
     shm::CommMemory& memory = *used.to->group().memory;
@@ -171,6 +171,10 @@ bool FrameCarrier::offer_early() {
     return seq <= memory.ledger().committed() &&
            (!is_parcel(used.head) || seq <= memory.completed_by_all(seq));
   });
+}
+
+bool FrameCarrier::offer_early() {
+  drop_used();
   return std::erase_if(early_, [this](const Arrival& early) { return offer(early); }) > 0;
 }
 
@@ -197,6 +201,7 @@ bool FrameCarrier::offer(const Arrival& early) {
 
 void FrameCarrier::forget(CommId id) {
   const auto is_for_it = [id](const Arrival& arrival) { return arrival.head.comm == id; };
+  std::erase_if(arrivals_, is_for_it);
   std::erase_if(early_, is_for_it);
   std::erase_if(in_use_, is_for_it);
 }

@@ -52,6 +52,8 @@ class FrameCarrier final : public ProcessCarrier {
   // These two are as in net::Receiver.
   net::Body place_body(const std::shared_ptr<CommPlayer>& to, const script::Head& head);
   void on_body(const net::Body& body);
+  // Frees the spare blocks of operations that are over, which each turn does too.
+  void drop_used();
   // The communicator has been freed.
   void forget(CommId id);
 
