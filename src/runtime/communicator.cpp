@@ -322,6 +322,7 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
   if (operation.call.kind == Kind::kHalo) {
     next_input(request, operation);
     parcels = &player_->exchanges().open(seq, operation.call, request.lists());
+    stager_.note_use(parcels->bytes(), now);
     if (parcels->has_short_shipments()) process_->engine().note_short_parcel();
   }
   size_t rows = 0;

@@ -74,6 +74,10 @@ void InputStager::note_held_back(size_t queued_requests) {
   if (held_back.load() < last_queued) held_back = last_queued;
 }
 
+void InputStager::note_use(uint64_t bytes, Time now) noexcept {
+  if (bytes >= Trimmer::kLeastBytes) trimming_.note_use(last_posted_ + 1, now);
+}
+
 Posted InputStager::post(Request& request, const Operation& operation, size_t board_rows,
                          Time now) {
   const Seq seq = last_posted_ + 1;
@@ -87,7 +91,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
-  if (operation.bytes() >= Trimmer::kLeastBytes) trimming_.note_use(seq, now);
+  note_use(operation.bytes(), now);
   Address input{Address::kHeap, local_index_, 0};
   if (!shm::fits_entry(operation) && !source.empty())
     input = place_input(seq, request, operation, source);

@@ -24,6 +24,8 @@ class InputStager {
   bool slot_free();
   // The rank has made these calls, so it is not late for them, whatever keeps them in its queue.
   void note_held_back(size_t queued_requests);
+  // Of the node's memory, by the operation that is posted next.
+  void note_use(uint64_t bytes, Time now) noexcept;
   // `board_rows` are those of its script of pieces, if it has one.
   Posted post(Request& request, const protocol::Operation& operation, size_t board_rows, Time now);
 

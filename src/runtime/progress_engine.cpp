@@ -346,6 +346,7 @@ bool ProgressEngine::poll_engines() {
 
 void ProgressEngine::trim_memory() {
   for (CommDriver& driver : drivers_.all()) driver.trim_memory();
+  players_.trim_memory();
   next_trim_ = now_ + kTrimEvery;
 }
 

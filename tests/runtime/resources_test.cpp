@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <numeric>
+#include <set>
 
 #include "runtime/job.hpp"
 
@@ -120,6 +121,56 @@ TEST_F(Resources, TheBuffersOfTwentyIdleCommunicatorsCostUnderATenthMoreThanOnes
   for (int look = 0; look < 300 && bytes_a_rank() - before >= most; ++look)
     std::this_thread::sleep_for(100ms);
   EXPECT_LT(bytes_a_rank() - before, most);
+}
+
+// What came for the late rank before its call goes back only after 10 to 20 s.
+TEST_F(Resources, IdleCommunicatorsGiveBackTheMemoryOfTheirAllToAlls) {
+  if (comm.node(size - 1) == size - 1) GTEST_SKIP() << "the other layouts show enough";
+  std::vector<char> blocks(size * 2 * kMiB);
+  std::vector<double> vector(kMiB / 64);
+  std::vector<latecomer::Communicator> all;
+  while (all.size() < 4) all.push_back(comm.dup());
+  comm.allreduce(vector, vector);
+  const int64_t before = bytes_a_rank();
+  for (latecomer::Communicator& one : all) {
+    if (rank == 0) std::this_thread::sleep_for(100ms);
+    one.alltoall(blocks, blocks);
+  }
+  for (int look = 0; look < 400 && bytes_a_rank() - before >= 2 * kMiB; ++look) {
+    comm.allreduce(vector, vector);
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_LT(bytes_a_rank() - before, 2 * kMiB);
+}
+
+// The last rank frees it at various times after the block has begun to come.
+TEST_F(Resources, ACommunicatorThatIsFreedWhileABlockArrivesKeepsNothing) {
+  const auto mapped_files = [] {
+    std::ifstream maps("/proc/self/maps");
+    std::set<std::string> inodes;
+    for (std::string word, inode; maps >> word; inode = word) {
+      if (word.starts_with("/memfd:latecomer-comm")) inodes.insert(inode);
+    }
+    return inodes.size();
+  };
+  const std::vector<char> block(rank == 0 ? 128 * kMiB : 0);
+  std::this_thread::sleep_for(200ms);  // Engines let go of earlier ones in their own time.
+  const size_t before = mapped_files();
+  for (const auto delay : {2ms, 10ms, 30ms}) {
+    latecomer::Communicator doomed = comm.dup();
+    const lc_halo_send send{size - 1, block.data(), block.size()};
+    lc_request* request = nullptr;
+    if (rank == 0) lc_ihalo(doomed.get(), &send, 1, nullptr, 0, &request);
+    comm.barrier();
+    std::this_thread::sleep_for(delay);
+    if (rank == size - 1) doomed.abort();
+    if (rank == 0) {
+      EXPECT_EQ(lc_wait(&request), LC_ERR_FAILED);
+    }
+  }
+  for (int look = 0; look < 200 && mapped_files() > before; ++look)
+    std::this_thread::sleep_for(50ms);
+  EXPECT_LE(mapped_files(), before);
 }
 
 TEST_F(Resources, CommunicatorsLeaveNothingBehind) {

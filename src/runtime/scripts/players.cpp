@@ -228,6 +228,12 @@ void Players::forget_frames(CommId id) {
   frames_.forget(id);
 }
 
+void Players::trim_memory() {
+  const std::lock_guard lock(mutex_);
+  frames_.drop_used();
+  for (const auto& [id, player] : all_) player->arena()->trim();
+}
+
 // A communicator opens with a barrier, so a piece for an unknown one is for one that has failed.
 std::optional<net::Body> Players::place_body(ByteView head, uint64_t body_bytes) {
   const std::optional<FrameCarrier::Frame> frame = FrameCarrier::decode(head);

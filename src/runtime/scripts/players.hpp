@@ -79,6 +79,8 @@ class Players {
   bool hand_over(protocol::Pacer& pacer);
   bool collect_letters(CommId id, protocol::Pacer& pacer);
   void forget_frames(CommId id);
+  // As Arena::trim.
+  void trim_memory();
   std::optional<net::Body> place_body(ByteView head, uint64_t body_bytes);
   bool on_frame(ByteView head, const net::Body& body);
 
