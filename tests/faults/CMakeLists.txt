@@ -75,7 +75,8 @@ if(NOT LATECOMER_SANITIZE)
              rejoin_without_restarts rejoin_refuses_a_stranger)
   drive_test(fast_paths --only quick_passing_faults lent_kills_in_a_row)
   drive_test(further_calls --parallel 2 --only further_calls_and_a_kill further_calls_and_a_pause
-             further_calls_and_a_cut further_calls_and_bad_packets)
+             further_calls_and_a_cut further_calls_and_bad_packets further_open_calls_and_a_paused_node
+             further_open_calls_and_bad_packets)
   drive_test(links --parallel 7 --only link_with_small_mtu link_with_small_mtu_between_two
              link_without_tcp_and_half_its_datagrams link_without_tcp_and_with_gaps
              link_full_of_own_packets link_full_of_other_packets link_full_and_a_kill)

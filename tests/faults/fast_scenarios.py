@@ -153,3 +153,20 @@ class FastScenarios(Choices):
     def further_calls_and_bad_packets(self) -> None:
         self._further_calls()
         self._bad_packets(self._instant())
+
+    def _open_calls(self) -> None:
+        """32 calls with short blocks are open, and a rank is late for long enough that parcels are asked for again."""
+        choose = self._random.choice
+        self._set_sizes([3] * 4)
+        self._set_load("--load", "blocks", "--shrink", "--keep", 2048, "--order", "overlapped",
+                       "--completion", choose(["agreed", "local"]), "--late-us", 100_000)
+
+    def further_open_calls_and_a_paused_node(self) -> None:
+        """It resumes to a verdict that lets calls succeed, and to crates for those and for a window later."""
+        self._open_calls()
+        self._add(Pause(self._ranks_on(self._some_nodes(1)), 2.5), 0.5 + self._instant())
+
+    def further_open_calls_and_bad_packets(self) -> None:
+        self._open_calls()
+        self._bad_packets(self._instant())
+        self._add(Kill(self._one_rank()), 1 + self._instant())

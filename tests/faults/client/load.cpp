@@ -53,6 +53,17 @@ std::vector<Shape> further_collectives() {
   return shapes;
 }
 
+// Two windows of them, so that crates come for docks that are still in use. Halos come first, since
+// a node can acknowledge those while another is late.
+std::vector<Shape> many_short_blocks() {
+  std::vector<Shape> shapes(24, {Kind::kHalo, 1});
+  for (const uint64_t words : {1, 30}) {
+    for (const Kind kind : {Kind::kBoundedHalo, Kind::kAlltoall, Kind::kGather, Kind::kScatter})
+      shapes.push_back({kind, words});
+  }
+  return shapes;
+}
+
 // On both sides of each size at which a sum changes its way, and more than are ever in flight.
 std::vector<Shape> sums_of_many_sizes() {
   std::vector<Shape> shapes;
@@ -78,6 +89,7 @@ Load make_load(const std::string& name, const Options& options) {
   if (name == "others") return repeat(other_collectives(), 2, options);
   if (name == "training") return repeat(training_collectives(), 1, options);
   if (name == "further") return repeat(further_collectives(), 1, options);
+  if (name == "blocks") return repeat(many_short_blocks(), 1, options);
   if (name == "sizes") return repeat(sums_of_many_sizes(), 1, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
   if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};

@@ -19,7 +19,7 @@ void add_load_options(CLI::App& app, Options& options) {
                  "result for each node; training: averages, 16-bit floats and allgatherv; "
                  "further: bounded halos, all-to-alls, gathers, scatters and sums of terms")
       ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads", "sizes",
-                             "shared", "training", "further"}));
+                             "shared", "training", "further", "blocks"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));
