@@ -19,8 +19,6 @@ using script::Route;
 
 namespace {
 
-Purpose purpose_of(const protocol::Call& call) { return static_cast<Purpose>(call.root & 63); }
-
 // Beyond this on average, parcels are better read by the cores that copy them out.
 constexpr uint64_t kMostCratedParcelBytes = scaled(64 * kKiB);
 // Beyond this many peers, it matters more that each would take a connection.

@@ -16,7 +16,7 @@ NodeRange block_nodes(const Call& call, ElementRange range, const Layout& layout
 
 std::string describe_purpose(const Call& call) {
   const std::string_view type = sum::name_of(static_cast<lc_type>(call.root >> 6 & 31));
-  switch (static_cast<Purpose>(call.root & 63)) {
+  switch (purpose_of(call)) {
     case Purpose::kSumTerms:
       return fmt::format("sum_terms({} x {})", call.count / sum::TermSum::kWords, type);
     case Purpose::kAlltoall:

@@ -84,6 +84,9 @@ inline Call call_for(Purpose purpose, Call call, lc_type type = LC_BYTE, Rank ro
   return call;
 }
 
+// Of a call whose kind has no root. Zero if it stands for itself.
+inline Purpose purpose_of(const Call& call) { return static_cast<Purpose>(call.root & 63); }
+
 std::string describe(const Call& call);
 std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call);
 // For two nodes, each of whose ranks agree among themselves.
