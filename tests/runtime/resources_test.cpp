@@ -209,6 +209,7 @@ TEST_F(Resources, ReleasedResultsMakeRoomForOtherSizes) {
   const std::vector<double> in = input_of(rank, 2000);
   {
     std::vector<latecomer::SharedResult<double>> held;
+    held.reserve(kMostHeld);
     for (int i = 0; i < kMostHeld; ++i) held.push_back(comm.allreduce_shared(in));
   }
   comm.barrier();
