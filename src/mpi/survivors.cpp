@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "latecomer/extension.h"
 #include "mpi/real_mpi.hpp"
@@ -11,6 +14,15 @@ namespace lc::mpi {
 namespace {
 
 constexpr std::chrono::milliseconds kLookPeriod{5};
+
+// A thread that a watchdog starts has its priority, as would those of a shrink. They spin, and the
+// program's thread would get a hundredth of a core just when it must return the error.
+void take_programs_priority() {
+  sched_param programs{};
+  ::sched_getparam(::getpid(), &programs);
+  ::sched_setscheduler(0, ::sched_getscheduler(::getpid()), &programs);
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, ::getpid()));
+}
 
 lc_comm* shrunk(lc_comm* failed) {
   lc_comm* smaller = nullptr;
@@ -35,6 +47,7 @@ void Survivors::follow(std::function<void(const std::string&)> on_loss) {
   uses_world_ = true;
   try {
     thread_.start("lc-survivors", [this, on_loss = std::move(on_loss)] {
+      take_programs_priority();
       forbids_progress = true;
       lc_comm* first = shrunk(world_);
       uses_world_ = false;

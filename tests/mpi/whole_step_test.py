@@ -295,6 +295,14 @@ class OpenMpiErrors(Errors, ProgramTest):
         self.assertNotEqual(self.job.wait(60), 0)
         self.assertFalse([line for _, line in self.lines if "waiting in the launcher" in line])
 
+    def test_the_thread_that_follows_the_survivors_does_not_outrank_the_program(self):
+        """If it did, a busy machine would leave the program no core on which to have its error."""
+        self.freeze(3, 3, "return", "recv", [2])
+        self.await_lines("returned", 2)
+        threads = self.output_of(run("ps", "-L", "-o", "comm,class,nice", "--ppid", self.job.pid))
+        own = self.output_of(run("ps", "-o", "class=,nice=", "-p", os.getpid())).split()
+        self.assertEqual(re.findall(r"lc-survivors +(\w+) +(\S+)", threads), [tuple(own)] * 2)
+
     def test_survivors_finalize_if_open_mpi_is_told_to_wait_for_nobody(self):
         self.freeze(3, 3, "return", "finalize_and_say_so", [2], "OMPI_MCA_async_mpi_finalize=1")
         self.await_lines("finalized", 2)
