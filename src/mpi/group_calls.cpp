@@ -76,6 +76,12 @@ GroupCall::~GroupCall() {
   std::erase(open_calls().calls, this);
 }
 
+void GroupCall::forget_those_of_this_thread() {
+  const std::lock_guard lock(open_calls().mutex);
+  std::erase_if(open_calls().calls,
+                [](const GroupCall* call) { return call->thread_ == ::pthread_self(); });
+}
+
 // A thread that has only been waiting for a core may be in a call that would return at once.
 bool GroupCall::has_had_a_turn() {
   const Duration cpu_time = cpu_time_of(thread_);

@@ -29,6 +29,9 @@ class GroupCall {
   GroupCall(const GroupCall&) = delete;
   ~GroupCall();
 
+  // Before an error handler runs, since that may jump out of them.
+  static void forget_those_of_this_thread();
+
   struct StuckTimes {
     Duration with_anyone{0};
     Duration with_the_lost{0};

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 
+#include "mpi/group_calls.hpp"
 #include "mpi/real_mpi.hpp"
 
 namespace {
@@ -17,7 +18,9 @@ constinit std::array<std::atomic<Handler>, kMostFunctions> functions{};
 // No MPI passes more than two further arguments, and they travel in registers as named ones do.
 template <size_t Index>
 void stand_in(MPI_Comm* comm, int* code, void* first, void* second) {
-  if (!lc::mpi::HeldHandlers::holds_back()) functions[Index].load()(comm, code, first, second);
+  if (lc::mpi::HeldHandlers::holds_back()) return;
+  lc::mpi::GroupCall::forget_those_of_this_thread();
+  functions[Index].load()(comm, code, first, second);
 }
 
 template <size_t... Indices>

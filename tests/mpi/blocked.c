@@ -6,6 +6,7 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -224,12 +225,30 @@ static void test_wide_sum_for_a_while(int root, const char* call) {
     MPI_Test(&wide_sum, &done, MPI_STATUS_IGNORE);
 }
 
+static jmp_buf after_the_error;
+static void jump(MPI_Comm* comm, int* code, ...) {
+  (void)comm, (void)code;
+  longjmp(after_the_error, 1);
+}
+
+/* A handler leaves a collective, whose frames are then overwritten. */
+static void jump_out_of_a_gather(void) {
+  MPI_Errhandler handler;
+  MPI_Comm_create_errhandler(jump, &handler);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
+  if (setjmp(after_the_error) == 0)
+    MPI_Gather(&exposed, 1, MPI_INT, NULL, 1, MPI_INT, /*root=*/7, MPI_COMM_SELF);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+}
+
 static int block_on(int victim, const char* call) {
   const MPI_Comm world = MPI_COMM_WORLD;
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
   MPI_Message message;
   MPI_Status status;
-  if (!strcmp(call, "recv") || !strcmp(call, "recv_after_a_mismatch"))
+  if (!strcmp(call, "recv_after_a_jump")) jump_out_of_a_gather();
+  if (!strcmp(call, "recv") || !strcmp(call, "recv_after_a_jump") ||
+      !strcmp(call, "recv_after_a_mismatch"))
     return MPI_Recv(&in, 1, MPI_INT, victim, 0, world, &status);
   if (!strcmp(call, "ssend")) return MPI_Ssend(&out, 1, MPI_INT, victim, 0, world);
   if (!strcmp(call, "probe")) return MPI_Probe(victim, 0, world, &status);

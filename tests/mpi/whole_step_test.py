@@ -295,6 +295,12 @@ class OpenMpiErrors(Errors, ProgramTest):
         self.assertNotEqual(self.job.wait(60), 0)
         self.assertFalse([line for _, line in self.lines if "waiting in the launcher" in line])
 
+    def test_a_call_that_a_handler_has_jumped_out_of_is_not_watched_any_more(self):
+        self.freeze(3, 3, "return", "recv_after_a_jump", [2])
+        self.await_lines(r"returned [01] .*lost rank 2 ", 2)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            self.job.wait(DEADLINE_S)
+
     def test_the_thread_that_follows_the_survivors_does_not_outrank_the_program(self):
         """If it did, a busy machine would leave the program no core on which to have its error."""
         self.freeze(3, 3, "return", "recv", [2])
