@@ -231,7 +231,7 @@ end:
 #ifdef BUG_A_REJOIN_SHARES_NO_MARKS
              if :: checkpoint[m] != DOUBT -> pool[m] = 0 :: else fi;
 #endif
-             rank[p].places[m] = (has(pool[m], p) -> pool[m] : rank[p].places[m])
+             rank[p].places[m] = (has(pool[m], p) || pool[m] && has(members[m], p) -> pool[m] : rank[p].places[m])
            }
          }
          world = ALL;

@@ -11,6 +11,7 @@
 
 **Fix.** Ranks report their [marks](../which-checkpoint-is-newest.md), also restarted ones and beside an open request. Each mark's checkpoint must be whole, unless another follows it.
 Under `--spares`, in a job with a checkpoint, silence for `LATECOMER_TIMEOUT` counts as blame.
+The first form of that still held the second place if the first had been granted meanwhile, which its own test showed in one run of three.
 
 **Tests.** `checkpoints.HistoriesOfMachines`, `bootstrap.Stock.*` and `launch.SparesAndState`.
 

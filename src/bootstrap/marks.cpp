@@ -91,9 +91,16 @@ void Marks::keep_those_for(const RankSet& places) {
   std::erase_if(all, [&](const Mark& mark) { return !mark.places.meets(places); });
 }
 
-void Marks::confirm(const Mark& mark) noexcept {
+void Marks::keep_share_of(JobRank rank) {
+  std::erase_if(all, [&](const Mark& mark) {
+    return !mark.places.contains(rank) && !mark.members.contains(rank);
+  });
+}
+
+void Marks::confirm(const Mark& mark, bool outlasts_a_loss) noexcept {
   for (Mark& earlier : all) {
-    if (mark.follows(earlier)) earlier.places.remove(mark.places);
+    if (mark.follows(earlier) && (outlasts_a_loss || earlier.members == mark.members))
+      earlier.places.remove(mark.places);
   }
   std::erase_if(all, [](const Mark& each) { return each.places.empty(); });
 }

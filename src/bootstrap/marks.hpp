@@ -46,12 +46,13 @@ struct Mark {
   // It stands for these: its members, and for a save also the ranks that shrinks have left out of
   // its communicator. A place is struck off once a mark that follows has been confirmed for it.
   RankSet places;
+  uint32_t most_copies = 0;  // That any member holds.
 
   bool is_a_doubt() const { return checkpoint.part_count == 0; }
   bool follows(const Mark& other) const;
 
   bool operator==(const Mark&) const = default;
-  auto fields() { return std::tie(number, checkpoint, members, places); }
+  auto fields() { return std::tie(number, checkpoint, members, places, most_copies); }
 };
 
 // A communicator of only some ranks, on several nodes. The others do not see what it saves.
@@ -74,8 +75,10 @@ struct Marks {
   void add(const Subgroup& subgroup);
   void add(const Marks& other);
   void keep_those_for(const RankSet& places);
-  // All its members have made `mark`.
-  void confirm(const Mark& mark) noexcept;
+  // Also those that it has only made, so that no mark is left to a single machine.
+  void keep_share_of(JobRank rank);
+  // All its members have made `mark`. If one loss can take them all, it stands in only for theirs.
+  void confirm(const Mark& mark, bool outlasts_a_loss) noexcept;
   // Whether a subgroup may have no rank but on the `lost_nodes` nodes that are not `left`.
   bool may_miss_a_subgroup(const RankSet& left, uint32_t lost_nodes) const;
   // The last number before the next rejoin's.

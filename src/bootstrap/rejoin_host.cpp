@@ -272,17 +272,21 @@ bool RejoinHost::holds_a_place(const Selection& selection) const {
     return false;
   // When a cut heals, the last machines to call are not lost.
   const bool is_settled = noted_at_ - settled_at_ >= shortest_vacancy(own_.join.members);
-  if (!is_settled || lost_.size() != claims_.size()) return true;
+  if (!is_settled) return true;
   // A program without a checkpoint may keep copies of its own, on any two machines.
   const bool may_lose_several =
       own_.has_spares != 0 && newest_of(losses_in(selection.chosen).left.marks).checkpoint;
-  // No verdict names a machine that falls silent after the failure.
   const auto seems_lost = [&](const Claim& claim) {
-    const bool is_overdue = may_lose_several && vacancies_.lasted[claim.member] >= longest_silence_;
-    return claim.fate == Fate::kSilent && (claim.is_blamed || is_overdue);
+    if (!may_lose_several) return claim.fate == Fate::kSilent && claim.is_blamed;
+    // No verdict names a machine that falls silent after the failure.
+    return claim.fate == Fate::kEnded ||
+           (claim.fate == Fate::kSilent &&
+            (claim.is_blamed || vacancies_.lasted[claim.member] >= longest_silence_));
   };
-  if (!std::ranges::all_of(claims_, seems_lost)) return true;
-  return !can_do_without(selection.chosen, may_lose_several ? claims_.size() : 1);
+  // Places that have been granted meanwhile are lost, but have no claim.
+  const size_t places = may_lose_several ? lost_.size() : 1;
+  return lost_.size() > places || !std::ranges::all_of(claims_, seems_lost) ||
+         !can_do_without(selection.chosen, places);
 }
 
 // Its spare has time to be sent for, and to come.

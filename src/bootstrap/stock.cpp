@@ -1,8 +1,20 @@
 #include "bootstrap/stock.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace lc::bootstrap {
+namespace {
+
+std::map<CheckpointId, uint32_t> count_parts(std::vector<HeldPart> parts) {
+  std::ranges::sort(parts);
+  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  std::map<CheckpointId, uint32_t> counts;
+  for (const HeldPart& part : parts) ++counts[part.checkpoint];
+  return counts;
+}
+
+}  // namespace
 
 void Stock::add(const Stock& other) {
   ranks_without_state += other.ranks_without_state;
@@ -12,13 +24,9 @@ void Stock::add(const Stock& other) {
 }
 
 std::vector<CheckpointId> whole_checkpoints(std::vector<HeldPart> parts) {
-  std::ranges::sort(parts);
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   std::vector<CheckpointId> whole;
-  for (auto first = parts.begin(); first != parts.end();) {
-    const auto end = std::ranges::upper_bound(parts, first->checkpoint, {}, &HeldPart::checkpoint);
-    if (end - first == first->checkpoint.part_count) whole.push_back(first->checkpoint);
-    first = end;
+  for (const auto& [checkpoint, count] : count_parts(std::move(parts))) {
+    if (count == checkpoint.part_count) whole.push_back(checkpoint);
   }
   return whole;
 }
@@ -26,21 +34,19 @@ std::vector<CheckpointId> whole_checkpoints(std::vector<HeldPart> parts) {
 bool keeps_checkpoints(const Stock& left, uint32_t lost_nodes) {
   const RankSet here = RankSet::of(left.ranks);
   if (left.marks.may_miss_a_subgroup(here, lost_nodes)) return false;
-  const std::vector<CheckpointId> whole = whole_checkpoints(left.parts);
+  const std::map<CheckpointId, uint32_t> held = count_parts(left.parts);
   return std::ranges::all_of(left.marks.all, [&](const Mark& mark) {
-    if (mark.is_a_doubt() || std::ranges::binary_search(whole, mark.checkpoint)) return true;
-    RankSet places = mark.places;
-    bool is_followed = false;
+    const auto found = held.find(mark.checkpoint);
+    const uint64_t missing = mark.checkpoint.part_count - (found == held.end() ? 0 : found->second);
+    if (missing == 0) return true;
+    // Nobody can need it if the absent could not make it whole. Those that have moved on do not
+    // count, since a restore with them is of the newer one.
+    RankSet absent = mark.places;
+    absent.remove(here);
     for (const Mark& later : left.marks.all) {
-      if (!later.follows(mark)) continue;
-      is_followed = true;
-      places.remove(later.places);
+      if (later.follows(mark)) absent.remove(later.places);
     }
-    // Only the places that have not moved on can still restore it, and from their own copies. So
-    // it matters only if those would be parted.
-    const bool some_stay = places.meets(here);
-    places.remove(here);
-    return is_followed && (!some_stay || places.empty());
+    return missing > absent.size() * mark.most_copies;
   });
 }
 

@@ -61,6 +61,8 @@ class Supervisor {
   // This process will not shrink the failed `comm`. An outcome that is not agreed implies it. What
   // has come of it by shrinks is dropped without a final state, as if the process had died.
   void withdraw(CommId comm);
+  // Whether a peer has asked about what a shrink has made of it since.
+  bool was_missed_after(CommId comm) const { return withdrawals_.is_told(id_after_shrink(comm)); }
   // To await the verdict after such an outcome. The ballot goes on, and the withdrawal is taken
   // back, unless a peer has been told of it: then this returns false. Once `is_in_overtime` is
   // over, withdraw or join by the `verdict`.

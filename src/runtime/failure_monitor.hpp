@@ -52,8 +52,6 @@ class FailureMonitor {
   // Whether a verdict lets this rank go on.
   bool has_successor() const;
   bool has_made_its_successor() const { return has_made_its_successor_; }
-  // Whether the other survivors would wait for this rank in a successor that is yet to be made.
-  bool is_awaited() const { return has_successor() && !has_made_its_successor_; }
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
   bool successor_taken();

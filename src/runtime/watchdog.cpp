@@ -117,6 +117,11 @@ void Watchdog::withdraw(CommId id) {
   } while (registrations_.erase(id) > 0);
 }
 
+bool Watchdog::was_missed_after(CommId id) {
+  const std::scoped_lock lock(mutex_);
+  return supervisor_.was_missed_after(id);
+}
+
 std::optional<recovery::Verdict> Watchdog::await_verdict(CommId id) {
   bool is_awaited = false;
   notify([&](recovery::Supervisor& supervisor, Time now) {

@@ -80,6 +80,8 @@ class Watchdog : protocol::recovery::DatagramSink {
   // This process will not shrink the failed communicator, so those who do must not wait for it.
   // Ends the watches that join requests began.
   void withdraw(CommId id);
+  // Whether others have shrunk it all the same, and asked for this process.
+  bool was_missed_after(CommId id);
   // Blocks, after an outcome that was not agreed. Unless it goes on, the caller must withdraw.
   std::optional<protocol::recovery::Verdict> await_verdict(CommId id);
 

@@ -67,13 +67,27 @@ TEST(Marks, ADoubtLastsUntilTheNextSave) {
 
 TEST(Marks, AreKeptForThePlacesThatHaveNotMovedOn) {
   Marks marks{{save(1, kAll), save(2, kEven)}};
-  marks.confirm(save(2, kEven));
+  marks.confirm(save(2, kEven), true);
   EXPECT_EQ(marks.all.at(0).places, kOdd);
   marks.add(save(1, kAll));
   marks.keep_those_for(kEven);
   EXPECT_THAT(marks.all, ElementsAre(save(2, kEven)));
-  marks.confirm(save(3, kAll));
+  marks.confirm(save(3, kAll), true);
   EXPECT_THAT(marks.all, ElementsAre());
+}
+
+TEST(Marks, AreNeverLeftToOneMachine) {
+  const Mark saved = save(1, kAll);
+  Marks marks{{saved}};
+  for (const uint64_t number : {2, 3}) {
+    marks.add(restore(number, kOdd, saved));
+    marks.confirm(restore(number, kOdd, saved), /*outlasts_a_loss=*/false);
+  }
+  EXPECT_THAT(marks.all, ElementsAre(saved, restore(3, kOdd, saved)));
+  marks.confirm(save(4, kEven), true);
+  marks.keep_share_of(0);
+  ASSERT_EQ(marks.all.size(), 1);
+  EXPECT_EQ(marks.all[0].places, kOdd);
 }
 
 TEST(Marks, OfManySubgroupsOnlyTheSizeIsKept) {

@@ -7,7 +7,7 @@ namespace {
 
 Stock holding(uint64_t number, const RankSet& savers, std::initializer_list<uint32_t> parts) {
   const CheckpointId id{number, savers[0], static_cast<uint32_t>(savers.size())};
-  Stock stock{.marks = {{{number, id, savers, savers}}}};
+  Stock stock{.marks = {{{number, id, savers, savers, 2}}}};
   for (const uint32_t part : parts) stock.parts.push_back({id, part});
   return stock;
 }
@@ -37,15 +37,18 @@ TEST(Stock, ASaveThatNobodyHasMarkedIsNotMissed) {
   EXPECT_TRUE(keeps_checkpoints(stock, 1));
 }
 
-TEST(Stock, AStaleCheckpointMattersOnlyIfThoseWhoMayRestoreItWouldBeParted) {
-  Stock stock = holding(1, {{0, 1, 2, 3}}, {0});
-  stock.add(holding(2, {{2, 3}}, {0, 1}));
+TEST(Stock, AStaleCheckpointMattersOnlyIfThoseWhoHaveNotMovedOnCouldHaveItWhole) {
+  Stock stock = holding(1, {{0, 1, 2, 3}}, {0, 3});
+  stock.add(holding(2, {{1, 3}}, {0, 1}));
   stock.ranks = {0, 1, 2};
   EXPECT_TRUE(keeps_checkpoints(stock, 1));
-  stock.ranks = {2, 3};
-  EXPECT_TRUE(keeps_checkpoints(stock, 2));
-  stock.ranks = {0, 2, 3};
+  stock.ranks = {0, 1, 3};
   EXPECT_FALSE(keeps_checkpoints(stock, 1));
+
+  Stock helpers = holding(1, {{0, 1, 2, 3, 4, 5}}, {1, 3, 5});
+  helpers.add(holding(2, {{0, 2, 4}}, {0, 1, 2}));
+  helpers.ranks = {0, 1, 2, 3};
+  EXPECT_TRUE(keeps_checkpoints(helpers, 1));
 }
 
 TEST(Stock, HoldingNothingWillDoOnlyIfNobodyHasSaved) {

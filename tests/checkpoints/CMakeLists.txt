@@ -4,7 +4,7 @@ lc_test(checkpoints SOURCES plan_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/chec
 add_executable(checkpoint_puppet puppet.cpp)
 set_target_properties(checkpoint_puppet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(checkpoint_puppet PRIVATE latecomer fmt::fmt)
-foreach(class Histories HistoriesOfMachines RandomHistories RandomHistoriesOfMachines)
+foreach(class Histories HistoriesOfMachines HistoryOpenBugs RandomHistories RandomHistoriesOfMachines)
   lc_program_tests(checkpoints histories_test.py ${class})
   set_tests_properties(checkpoints.${class} PROPERTIES PROCESSORS 1)  # They mostly wait.
 endforeach()

@@ -12,6 +12,7 @@ import time
 import unittest
 from collections import defaultdict
 
+from open_bugs import expected_to_fail, promise
 from puppets import LOST, Puppets
 
 ALL, EVEN, ODD = [0, 1, 2, 3], [0, 2], [1, 3]
@@ -52,6 +53,46 @@ class Histories(Puppets):
         self.do(ALL, "save world 1")
         self.do(self.leave_out(ALL, *ODD), "save world 2")
         self.assertEqual(self.restore(ODD, "part"), (LOST, 1))
+
+    def free_the_world_of_a_pair(self) -> None:
+        self.start(6, machines=False)
+        self.split(self.everyone, [3, 4])
+        self.do([3, 4], "save part 1")
+        self.do([5], "abort world", "LC_ERR_FAILED")
+        self.do(range(5), "fail world", "LC_ERR_FAILED")
+
+    def shrink_and_save_without_the_pair(self) -> None:
+        self.hear([0, 1, 2])
+        while self.do([0, 1, 2], "save world 2", None)[0].status != "LC_OK":
+            self.do([0, 1, 2], "shrink")
+
+    def test_a_split_that_frees_the_failed_world_doubts_only_once_others_shrink_that(self) -> None:
+        self.free_the_world_of_a_pair()
+        self.do([3, 4], "free", None)
+        self.assertEqual(self.restore([3, 4], "part"), ("LC_OK", 1))
+        self.tell([0, 1, 2], "shrink")
+        self.shrink_and_save_without_the_pair()
+        self.assertEqual(self.restore([3, 4], "part"), (LOST, 1))
+
+    def test_also_if_they_have_begun_before(self) -> None:
+        self.free_the_world_of_a_pair()
+        self.tell([0, 1, 2], "shrink")
+        time.sleep(0.5)
+        self.do([3, 4], "free", None)
+        self.shrink_and_save_without_the_pair()
+        self.assertEqual(self.restore([3, 4], "part"), (LOST, 1))
+
+    def test_a_failed_world_that_nobody_shrinks_hides_no_shrink_of_the_workers(self) -> None:
+        self.start(6, machines=False)
+        workers = [1, 2, 3, 4, 5]
+        self.split(self.everyone, workers)
+        self.do(workers, "swap")  # Theirs is now called the world, and the job's the part.
+        self.do([0], "abort world", "LC_ERR_FAILED")
+        self.do(workers, "fail part", "LC_ERR_FAILED")
+        self.split(workers, [2, 4])
+        self.do([2, 4], "save part 1")
+        self.do(self.leave_out(workers, 2, 4), "save world 2")
+        self.assertEqual(self.restore([2, 4], "part"), (LOST, 1))
 
     def test_a_split_with_a_survivor_gets_the_newest(self) -> None:
         self.start(4, machines=False)
@@ -174,6 +215,22 @@ class HistoriesOfMachines(Puppets):
         self.hear([0, 1, 3])  # If the place were held, that would take most of an hour.
         self.greet([2])
         self.assertEqual(self.restore(ALL), ("LC_OK", 2))
+
+
+class HistoryOpenBugs(Puppets):
+    @expected_to_fail
+    def test_survivors_that_are_cut_off_before_the_shrink_get_no_older_checkpoint(self) -> None:
+        self.start(6, machines=True)
+        pair, rest = [3, 4], [0, 1, 2]
+        self.split(self.everyone, pair)
+        self.do(pair, "save part 1")
+        self.do([5], "abort world", "LC_ERR_FAILED")
+        self.do(range(5), "fail world", "LC_ERR_FAILED")
+        self.lab.cut(pair, [*rest, 5])
+        self.do(rest, "shrink")
+        while self.do(rest, "save world 2", None)[0].status != "LC_OK":
+            self.do(rest, "shrink")
+        promise(self.restore(pair, "part")[0] == LOST, "step 1 was restored after step 2 had been confirmed")
 
 
 class RandomHistories(Puppets):

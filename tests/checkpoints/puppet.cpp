@@ -72,10 +72,13 @@ std::string obey(const char* line, int job_rank) {
   if (verb == "restore") status = lc_restore(comm);
   if (verb == "abort" && comm != nullptr) lc_comm_abort(comm);
   if (verb == "abort" || verb == "fail") status = fail(comm);
+  if (verb == "swap") std::swap(world, part), status = LC_OK;
+  if (verb == "free") status = lc_comm_free(std::exchange(world, nullptr));
   if (verb == "shrink") status = shrink();
   if (verb == "rejoin") status = rejoin();
   const std::string error = status == LC_OK ? "" : lc_last_error();
-  return fmt::format("{} {} # {}", lc_status_name(status), restored(world), error);
+  return fmt::format("{} {} # {}", lc_status_name(status),
+                     restored(world != nullptr ? world : part), error);
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ TEST_F(SpareRuleTest, ASilentNode0IsNotLostWhileItMayHoldTheLastCopy) {
   report.stock = {.ranks_without_state = 1};
   EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
   const bootstrap::CheckpointId saved{.number = 1, .part_count = 2};
-  report.stock = {.parts = {{saved, 0}}, .marks = {{{1, saved, {{0, 1}}, {{0, 1}}}}}};
+  report.stock = {.parts = {{saved, 0}}, .marks = {{{1, saved, {{0, 1}}, {{0, 1}}, 2}}}};
   EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
   report.stock.parts.push_back({saved, 1});
   EXPECT_THAT(play(100ms, {1, 2, 3}, report), ElementsAre(0));

@@ -74,13 +74,17 @@ class SparesAndState(JobWithSpares):
         self.assertEqual(self.await_line("restored"), ["5"])
         self.assert_next_world_has_spares(1, 3)
 
-    def test_also_if_the_second_falls_silent_too_late_for_the_verdict(self) -> None:
+    def test_also_if_the_second_falls_silent_too_late_for_the_verdict(self, delay_s: float = 0) -> None:
         self.begin_saving("a,b,c,d,e,spare1,spare2")
         self.lose_power("b")
         self.await_line("failed")
+        time.sleep(delay_s)
         self.lose_power("d")
         self.assertEqual(self.await_line("restored"), ["5"])
         self.assert_next_world_has_spares(1, 3)
+
+    def test_or_so_late_that_the_first_place_is_granted_before_it_is_missed(self) -> None:
+        self.test_also_if_the_second_falls_silent_too_late_for_the_verdict(delay_s=1)
 
     def test_but_keep_their_places_if_they_have_both(self) -> None:
         self.begin_saving("a,b,c,d,e,spare1,spare2")

@@ -30,6 +30,10 @@ bool Withdrawals::is_tacit(CommId comm) const {
   return std::prev(failed_.lower_bound(comm))->second.due_at != Time::min();
 }
 
+bool Withdrawals::is_told(CommId comm) const {
+  return covers(comm) && std::prev(failed_.lower_bound(comm))->second.is_told;
+}
+
 bool Withdrawals::revoke(CommId failed) {
   const auto found = failed_.find(failed);
   if (found == failed_.end()) return true;

@@ -33,6 +33,7 @@ class Withdrawals {
   // For a `comm` that is covered. Returns whether the peer is to be told, which cannot be undone.
   bool tell(CommId comm, Time now);
   bool is_tacit(CommId comm) const;
+  bool is_told(CommId comm) const;
 
  private:
   struct Entry {

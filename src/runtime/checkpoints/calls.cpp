@@ -48,7 +48,8 @@ class CheckpointCall : public Stages {
         group_(comm.group()),
         self_(group_.info.rank),
         store_(comm.process()->generation().checkpoints),
-        request_(request) {
+        request_(request),
+        outlasts_a_loss_(have_room_for_copies(group_.members, comm.process()->roster().node_of)) {
     const std::lock_guard lock(store_->user_mutex);
     require_no_user(*store_);
     store_->user = &request;
@@ -78,7 +79,7 @@ class CheckpointCall : public Stages {
   }
 
   void finish() noexcept override {
-    if (mark_) store_->confirm(*mark_, std::move(kept_));
+    if (mark_) store_->confirm(*mark_, outlasts_a_loss_, std::move(kept_));
     if (purpose_ == Purpose::kRestore && (choice_.problem.empty() || !choice_.routes.empty()))
       store_->restored = std::move(restored_);
   }
@@ -149,11 +150,11 @@ class CheckpointCall : public Stages {
   // The first stage has been committed, so a rank that was paused has read its alarms.
   void gather_inventories(Request& request) {
     Process& process = *comm_.process();
-    const std::vector<RankSet> strays = process.strays().beside(RankSet::of(group_.members));
-    inventory_.has_strays = std::ranges::any_of(strays, [&](const RankSet& ranks) {
-      return could_save_after_a_shrink(ranks, process.roster().node_of,
-                                       bootstrap::takes_replacements());
-    });
+    for (const auto& [ranks, given_up] : process.strays().beside(RankSet::of(group_.members))) {
+      inventory_.has_strays |= could_save_after_a_shrink(ranks, process.roster().node_of,
+                                                         bootstrap::takes_replacements()) &&
+                               (!given_up || process.watchdog().was_missed_after(*given_up));
+    }
     Bytes own = to_bytes(std::move(inventory_));
     own.resize(std::ranges::max(heads_, {}, &Head::bytes).bytes);
     gather<std::byte>(request, own, inventories_);
@@ -201,10 +202,12 @@ class CheckpointCall : public Stages {
 
   void plan_transfers() {
     const std::vector<Rank> keepers = keepers_in(comm_);
+    std::vector<uint32_t> copies(keepers.size());
     for (const auto& [label, heir, holders] : choice_.routes) {
       const auto holds = [&](Rank rank) { return std::ranges::count(holders, rank) > 0; };
       const Rank keeper = mark_ ? keepers[heir] : holders.front();
       for (const Rank to : {heir, keeper}) {
+        ++copies[to];
         if (holds(to)) continue;
         longest_bytes_ = std::max(longest_bytes_, label.bytes);
         if (self_ == holders.front()) sends_.push_back({to, held_copy(label)});
@@ -218,6 +221,7 @@ class CheckpointCall : public Stages {
       restored_.parts.push_back({static_cast<int>(label.part), copy.data.get(), label.bytes});
     }
     restored_.part_count = choice_.routes.size();
+    if (mark_) mark_->most_copies = std::ranges::max(copies);
   }
 
   Copy held_copy(const HeldPart& label) const {
@@ -248,6 +252,7 @@ class CheckpointCall : public Stages {
   const Rank self_;
   const std::shared_ptr<Store> store_;
   const Request& request_;
+  const bool outlasts_a_loss_;
 
   Copy own_;
   std::vector<Head> heads_;

@@ -71,9 +71,9 @@ void Store::hold(std::span<const Copy> copies) {
   }
 }
 
-void Store::confirm(const Mark& mark, std::vector<Copy> copies) noexcept {
+void Store::confirm(const Mark& mark, bool outlasts_a_loss, std::vector<Copy> copies) noexcept {
   const std::lock_guard lock(mutex_);
-  marks_.confirm(mark);
+  marks_.confirm(mark, outlasts_a_loss);
   copies_.swap(copies);
 }
 
@@ -106,7 +106,7 @@ void Store::take_share(Pool pool, const bootstrap::Roster& roster) {
   } else if (pool.marks.may_miss_a_subgroup(left, count_nodes(pool.blank, roster.node_of))) {
     pool.marks.add(Mark{end, {}, pool.blank, pool.blank});
   }
-  pool.marks.keep_those_for({{roster.self}});
+  pool.marks.keep_share_of(roster.self);
   learn(pool.marks);
   has_had_a_share_ = true;
   end_of_epoch_ = end;

@@ -44,7 +44,7 @@ class Store {
   void note_number(uint64_t number);
   void hold(std::span<const Copy> copies);
   // All its members have made `mark`, so only `copies` are needed.
-  void confirm(const Mark& mark, std::vector<Copy> copies) noexcept;
+  void confirm(const Mark& mark, bool outlasts_a_loss, std::vector<Copy> copies) noexcept;
 
   // The three steps of a try to form a world: in its first round, before its first barrier, and
   // after that.

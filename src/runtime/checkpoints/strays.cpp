@@ -25,26 +25,26 @@ void Strays::note_end(const FailureMonitor& monitor, bool is_orderly) noexcept {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(entries_, &monitor, &Entry::monitor);
   if (entry == entries_.end()) return;
-  retry_on_bad_alloc([&] { is_orderly ? excuse_members(entry) : update(entry); });
+  retry_on_bad_alloc([&] {
+    if (is_orderly) return excuse_members(entry);
+    // One that the program has never taken over ends in good health, and the others go on.
+    if (!entry->strays && is_a_successor(monitor)) entry->strays = members_of(monitor);
+    update(entry);
+  });
   entry->monitor = nullptr;
   if (is_orderly || !entry->strays) entries_.erase(entry);
   std::erase_if(entries_, [](const Entry& each) { return !each.monitor && each.strays->empty(); });
 }
 
-std::vector<RankSet> Strays::beside(const RankSet& restorers) {
+std::vector<Strays::Group> Strays::beside(const RankSet& restorers) {
   const std::lock_guard lock(mutex_);
-  std::vector<RankSet> groups;
+  std::vector<Group> groups;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     update(entry);
     // A survivor among the restorers knows better than a rank that was blamed.
     if (!entry->strays || (entry->blames_this_rank && entry->strays->meets(restorers))) continue;
-    groups.emplace_back(*entry->strays).remove(restorers);
-  }
-  // Survivors wait for one that has yet to shrink, and it counts as having done so.
-  for (const Entry& entry : entries_) {
-    if (entry.monitor == nullptr || !entry.monitor->is_awaited()) continue;
-    const RankSet survivors = RankSet::of(entry.monitor->survivors());
-    for (RankSet& group : groups) group.remove(survivors);
+    groups.push_back({*entry->strays, entry->given_up});
+    groups.back().ranks.remove(restorers);
   }
   return groups;
 }
@@ -69,7 +69,8 @@ void Strays::update(Entries::iterator entry) {
   if (!entry->has_failed()) return;
   if (const FailureMonitor* monitor = entry->monitor) {
     const RankSet survivors = RankSet::of(monitor->survivors());
-    const Group& group = *monitor->group();
+    const runtime::Group& group = *monitor->group();
+    if (monitor->has_successor()) entry->given_up = group.id();
     entry->blames_this_rank = !survivors.contains(group.members[group.info.rank]);
     if (!entry->strays) entry->strays = survivors;
     std::erase_if(*entry->strays, [&](JobRank rank) {

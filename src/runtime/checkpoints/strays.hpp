@@ -21,14 +21,20 @@ class Strays {
   void watch(const FailureMonitor& monitor);
   void note_end(const FailureMonitor& monitor, bool is_orderly) noexcept;
 
+  struct Group {
+    RankSet ranks;
+    // Set if this rank is or was free to go on with them. They would then have asked for it.
+    std::optional<CommId> given_up;
+  };
   // For each failed communicator, the ranks that may have gone on with it, unknown to `restorers`.
-  std::vector<RankSet> beside(const RankSet& restorers);
+  std::vector<Group> beside(const RankSet& restorers);
 
  private:
   struct Entry {
     const FailureMonitor* monitor;  // Null once it has ended.
     std::optional<RankSet> strays;  // From the failure on. They only ever become fewer.
     bool blames_this_rank = false;
+    std::optional<CommId> given_up;
 
     bool has_failed() const;
   };
