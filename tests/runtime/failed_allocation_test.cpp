@@ -15,6 +15,7 @@
 #include "net/rdma_cards.hpp"
 #include "protocol/schedule/piece_sums.hpp"
 #include "runtime/job.hpp"
+#include "shm/exchange.hpp"
 
 #ifdef LATECOMER_HAS_LIBFABRIC
 #include "net/fabric/library.hpp"
@@ -25,6 +26,7 @@ namespace {
 struct Plan {
   int64_t spared = 0;  // So many allocations come before the one that fails.
   size_t least_bytes = 0;
+  size_t most_bytes = SIZE_MAX;
   const std::function<void()>* meanwhile = nullptr;
 };
 
@@ -40,7 +42,7 @@ extern "C" char* strdup(const char* text) noexcept {
 }
 
 [[gnu::noinline]] void* operator new(size_t bytes) {
-  if (plan && bytes >= plan->least_bytes && plan->spared-- == 0) {
+  if (plan && bytes >= plan->least_bytes && bytes <= plan->most_bytes && plan->spared-- == 0) {
     if (const auto* meanwhile = std::exchange(plan, std::nullopt)->meanwhile) (*meanwhile)();
     throw std::bad_alloc();
   }
@@ -152,7 +154,8 @@ class FailedAllocation : public Job {
       comm.barrier();
       sum.await_verdict();
     };
-    plan = {.least_bytes = 16'000, .meanwhile = &meanwhile};  // The first halo's pool of blocks.
+    constexpr size_t kBytes = sizeof(shm::Exchange);  // The first halo makes one.
+    plan = {.least_bytes = kBytes, .most_bytes = kBytes, .meanwhile = &meanwhile};
     lc_request* next = nullptr;
     EXPECT_EQ(lc_ihalo(sum.comm.get(), nullptr, 0, nullptr, 0, &next), LC_OK);
     EXPECT_TRUE(has_failed());
