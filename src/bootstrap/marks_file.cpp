@@ -81,21 +81,21 @@ void hand_on_marks(const Fd& earlier_stages, const Fd& stages) {
   if (!entries.empty()) write_entries(stages.get(), std::move(entries));
 }
 
+MarksFile::MarksFile(Stage stage) : stage_(stage), file_(stages_fd()) {}
+
 std::optional<Marks> MarksFile::read() const {
-  const int file = stages_fd();
-  const Lock lock(file);
-  std::vector<Entry> entries = read_entries(file);
+  const Lock lock(file_);
+  std::vector<Entry> entries = read_entries(file_);
   const auto own = std::ranges::find(entries, stage_, &Entry::stage);
   return own == entries.end() ? std::nullopt : std::optional(std::move(own->marks));
 }
 
 void MarksFile::write(const Marks& marks) const {
-  const int file = stages_fd();
-  const Lock lock(file);
-  std::vector<Entry> entries = read_entries(file);
+  const Lock lock(file_);
+  std::vector<Entry> entries = read_entries(file_);
   std::erase_if(entries, [&](const Entry& each) { return each.stage == stage_; });
   entries.push_back({stage_, marks});
-  write_entries(file, std::move(entries));
+  write_entries(file_, std::move(entries));
 }
 
 }  // namespace lc::bootstrap

@@ -15,7 +15,7 @@ void hand_on_marks(const Fd& earlier_stages, const Fd& stages);
 class MarksFile {
  public:
   // After begin_stage.
-  explicit MarksFile(Stage stage) : stage_(stage) {}
+  explicit MarksFile(Stage stage);
 
   // Nothing if no process on this machine has written it.
   std::optional<Marks> read() const;
@@ -23,6 +23,7 @@ class MarksFile {
 
  private:
   Stage stage_;
+  int file_;
 };
 
 }  // namespace lc::bootstrap

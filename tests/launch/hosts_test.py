@@ -318,7 +318,7 @@ class HostsOfSlurm(SlurmCluster):
     def test_ranks_are_restarted_below_slurm(self):
         self.assertEqual(self.output_of(self.finish(self.allocate(*RESTARTS[2:]))), "again\n" * 3)
         job = (LATECOMER, "run", "-n", 1, *RESTARTS)
-        for mpi in ("none", "pmi2"):
+        for mpi in ("none", "pmi2", "pmix"):
             self.assertEqual(self.output_of(self.finish(self.start("srun", "--quiet", f"--mpi={mpi}", *job))), "again\n")
         self.output_of(self.finish(self.start("sbatch", "--wait", "--output=out", "--wrap", shlex.join(map(str, job)))))
 

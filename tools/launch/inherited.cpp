@@ -34,6 +34,13 @@ bool leads_to_a_launcher(int fd) {
   return is_marked_as_a_launchers(fd);
 }
 
+// It holds no bytes. Slurm's PMIx leaves one to every task.
+bool listens(int fd) {
+  int does = 0;
+  socklen_t bytes = sizeof does;
+  return ::getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &does, &bytes) == 0 && does != 0;
+}
+
 // As after `3>&1`.
 bool is_a_copy_of_the_output(const struct stat& file) {
   return !is_same_file(file, STDIN_FILENO) &&
@@ -50,7 +57,7 @@ Inherited kind_of(int fd) {
   const bool is_like_null = S_ISCHR(file.st_mode) && major(file.st_rdev) == MEM_MAJOR &&
                             kLikeNull.contains(minor(file.st_rdev));
   if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_PATH) != 0 || S_ISDIR(file.st_mode) ||
-      is_like_null || is_a_copy_of_the_output(file) || leads_to_a_launcher(fd))
+      is_like_null || listens(fd) || is_a_copy_of_the_output(file) || leads_to_a_launcher(fd))
     return kNoInput;
   if (S_ISFIFO(file.st_mode)) return has_makes_tokens(fd) ? kNoInput : kStream;
   if (S_ISCHR(file.st_mode)) return ::isatty(fd) != 0 ? kTerminal : kStream;
