@@ -21,3 +21,6 @@
 **Tests.** `runtime.steady_step_fixed_plans` has one for each cause, which does not depend on load. Both failed before.
 
 **Cost.** A communicator whose calls keep changing holds 20 more schedules. That was not timed.
+
+**A third cause.** `_lone_ranks` later failed once more, since a node that seemed slow allocated whenever it renewed its lease under another plan. `Relief::decline` now works in space that it keeps, and its cache is gone.
+That failure did not come again by itself: 18 runs, six at a time on two busy cores, passed before the change and after it. `make check` plays the test again.

@@ -32,8 +32,13 @@ NodeGroup Grid::subtree(NodeId node, uint32_t piece) const {
 }
 
 std::vector<Grid::Branch> Grid::branches(NodeId node, uint32_t piece) const {
-  const NodeGroup largest = subtree(node, piece);
   std::vector<Branch> branches;
+  append_branches(node, piece, branches);
+  return branches;
+}
+
+void Grid::append_branches(NodeId node, uint32_t piece, std::vector<Branch>& branches) const {
+  const NodeGroup largest = subtree(node, piece);
   const auto add = [&](NodeGroup group) { branches.push_back({owner(group, piece), group}); };
   if (largest != hierarchy_.top()) add(hierarchy_.parent(largest));
   for (NodeGroup own{0, node}; own != largest; own = hierarchy_.parent(own)) {
@@ -42,7 +47,6 @@ std::vector<Grid::Branch> Grid::branches(NodeId node, uint32_t piece) const {
       if (hierarchy_.child(group, position) != own) add(hierarchy_.child(group, position));
     }
   }
-  return branches;
 }
 
 PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,

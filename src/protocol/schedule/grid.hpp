@@ -29,6 +29,8 @@ class Grid {
   };
   // The parent first, unless `node` is the root, and then the children.
   std::vector<Branch> branches(NodeId node, uint32_t piece) const;
+  // The same, for a caller that must not allocate.
+  void append_branches(NodeId node, uint32_t piece, std::vector<Branch>& branches) const;
 
  private:
   uint32_t owning_child(NodeGroup group, uint32_t piece) const;

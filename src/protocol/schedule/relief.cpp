@@ -7,7 +7,6 @@
 
 #include "base/hash.hpp"
 #include "protocol/schedule/break_even.hpp"
-#include "protocol/schedule/grid.hpp"
 
 namespace lc::protocol {
 
@@ -39,18 +38,16 @@ constexpr double kLongestNs = 1e12;  // Of any time that comes off the wire.
 // Times of about a round trip differ by chance.
 constexpr int kRoundTripsOfJitter = 2;
 
-// Those that send `node` something for the pieces that it owns, its own row first.
-std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
+// Those that send `node` something for the pieces that it owns, in order.
+void find_senders(NodeId node, const Grid& grid, uint32_t pieces,
+                  std::vector<Grid::Branch>& senders) {
   const NodeRange row = grid.hierarchy().nodes(grid.row_of(node));
-  std::vector<NodeId> senders;
-  for (uint32_t piece = node - row.first; piece < pieces; piece += row.size()) {
-    for (const Grid::Branch& branch : grid.branches(node, piece)) senders.push_back(branch.node);
-  }
-  for (NodeId other = row.first; other < row.end; ++other) senders.push_back(other);
-  std::ranges::sort(senders);
-  senders.erase(std::unique(senders.begin(), senders.end()), senders.end());
-  std::erase(senders, node);
-  return senders;
+  senders.clear();
+  for (uint32_t piece = node - row.first; piece < pieces; piece += row.size())
+    grid.append_branches(node, piece, senders);
+  for (NodeId other = row.first; other < row.end; ++other) senders.push_back({other});
+  std::ranges::sort(senders, {}, &Grid::Branch::node);
+  senders.erase(std::ranges::unique(senders, {}, &Grid::Branch::node).begin(), senders.end());
 }
 
 // Finds the other nodes whose turnaround is over `limit`, except those that this one holds up.
@@ -210,12 +207,11 @@ void Relief::decline(OpContext& context, uint64_t operations) {
   const uint64_t next = entered_ + 1;
   own_ = {own_.end < next ? next : own_.first, std::max(own_.end, next + operations)};
   const Operation& operation = context.operation();
-  if (operation != senders_for_) {
-    const Grid grid(context.layout().node_count(), operation.plan);
-    senders_ = senders_to(context.self(), grid, operation.piece_count());
-    senders_for_ = operation;
+  const Grid grid(context.layout().node_count(), operation.plan);
+  find_senders(context.self(), grid, operation.piece_count(), senders_);
+  for (const Grid::Branch& sender : senders_) {
+    if (sender.node != context.self()) context.tell(sender.node, own_);
   }
-  for (const NodeId node : senders_) context.tell(node, own_);
 }
 
 }  // namespace lc::protocol

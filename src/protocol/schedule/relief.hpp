@@ -19,6 +19,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/schedule/grid.hpp"
 #include "protocol/schedule/schedule.hpp"
 #include "protocol/schedule/slowness.hpp"
 
@@ -92,9 +93,8 @@ class Relief {
   uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has gone well.
   uint64_t rest_ = 0;            // How long that is.
   Observation::Relieved found_;  // When it was last found slow.
-  std::vector<NodeId> senders_;  // To this node, in that operation.
-  Operation senders_for_;
   // Working space.
+  std::vector<Grid::Branch> senders_;
   std::vector<NodeId> declined_;
   std::vector<Warning> slow_;
   std::vector<double> slowdowns_;
