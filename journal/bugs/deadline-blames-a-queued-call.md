@@ -11,3 +11,8 @@
 **Test.** `Deadline.SparesARankWhoseCallAwaitsTheOutputOfItsEarlierOne`, which failed before.
 
 **Left.** A stall of the network that outlasts the deadline can still call a punctual rank late, since that has not yet made its next call.
+
+## Ranks that wait in an earlier call
+
+An independent tester (a model) of that fix found that one late rank of six got five blamed, if rank 0 had started three calls while the others blocked in the first. Each open operation had its own timer, so the query for a later one could come first.
+Now only the oldest is ever overdue, and its time counts from the commit before it, as on a single node. The test is `Deadline.SparesRanksThatWaitInAnEarlierCall`, which failed before.

@@ -253,7 +253,7 @@ void Participant::handle_timeout(Time now) {
       if (active.halo) active.halo->handle_stall();
     }
     if (active.overdue <= now) {
-      const Duration left = active.deadline - io_.running_time(now);
+      const Duration left = time_to_deadline(now, active);
       active.overdue = left > Duration::zero() ? now + left : kNever;
       if (active.overdue == kNever) absence_query_.request(seq, 0);
     }
@@ -301,11 +301,26 @@ void Participant::advance_after_piece(Time now, const Active& active) {
   if (active.has_all_pieces()) advance(now);
 }
 
+// Ranks that wait in an earlier operation are not late for this one. So only the oldest is ever
+// overdue, and its time counts from the commit before it.
+Duration Participant::time_to_deadline(Time now, const Active& active) {
+  note_commits(now);
+  if (active.context.seq() > ledger_.committed() + 1) return options_.deadline;
+  return std::max(active.deadline, last_commit_at_ + options_.deadline) - io_.running_time(now);
+}
+
+void Participant::note_commits(Time now) {
+  if (options_.deadline == Duration::zero()) return;
+  if (const Seq last = ledger_.committed(); std::exchange(last_commit_, last) != last)
+    last_commit_at_ = io_.running_time(now);
+}
+
 void Participant::advance(Time now) {
   if (!options_.role.is_main()) return finish_stripes();
   if (advance_due_ != kNever) return;
   while (acknowledge_next(now) || commit_next()) {
   }
+  note_commits(now);
   announce_output();
   complain_about_oldest();
 }

@@ -134,6 +134,8 @@ class Participant {
   Active& at(Seq seq) const;
   Active& add_active(Seq seq, const Operation& operation);
   std::unique_ptr<Active> make_active(Seq seq, const Operation& operation);
+  Duration time_to_deadline(Time now, const Active& active);
+  void note_commits(Time now);
   void start_timers(Time now, Active& active, Time entered);
   void start_schedule(Active& active);
   void stand_as_candidate(Time now, Active& active) const;
@@ -169,10 +171,12 @@ class Participant {
   Ledger& ledger_;
   NodeIo& io_;
   std::vector<std::unique_ptr<Active>> active_;  // In order.
-  Time advance_due_ = kNever;                    // If set, nothing advances until then.
-  Duration longest_queue_{0};                    // Since the last report.
-  Observation::Link damaged_;                    // Likewise.
-  Time call_arrival_{};                          // The latest.
+  Seq last_commit_ = 0;
+  Time last_commit_at_{};      // In running time.
+  Time advance_due_ = kNever;  // If set, nothing advances until then.
+  Duration longest_queue_{0};  // Since the last report.
+  Observation::Link damaged_;  // Likewise.
+  Time call_arrival_{};        // The latest.
   Options options_;
   std::vector<std::unique_ptr<Active>> retired_;   // The latest last.
   std::vector<std::pair<NodeId, Message>> early_;  // For operations not entered yet.

@@ -90,6 +90,25 @@ TEST_F(Deadline, SparesARankWhoseCallAwaitsTheOutputOfItsEarlierOne) {
   first.wait();
 }
 
+TEST_F(Deadline, SparesRanksThatWaitInAnEarlierCall) {
+  latecomer::Communicator impatient = with_deadline(2);
+  std::vector<double> forces(8192);
+  const auto barrier_and_sum = [&] {
+    std::array<lc_request*, 2> requests{};
+    lc_ibarrier(impatient.get(), &requests[0]);
+    if (rank != 0) lc_wait(&requests[0]);
+    lc_iallreduce(impatient.get(), forces.data(), forces.data(), forces.size(), LC_FLOAT64, LC_SUM,
+                  &requests[1]);
+    lc_wait_all(requests.size(), requests.data());
+    impatient.barrier();  // Throws the failure.
+  };
+  // Until this ends, the next barrier's time does not run.
+  if (rank == 3) std::this_thread::sleep_for(500ms);
+  latecomer::Request first = impatient.ibarrier();
+  EXPECT_THAT(blamed_in(barrier_and_sum, rank == 3), ElementsAre(3));
+  first.wait();
+}
+
 TEST_F(Deadline, MayBeKeptByTheCaller) {
   latecomer::Communicator own = comm.dup();
   lc_request* request = nullptr;
