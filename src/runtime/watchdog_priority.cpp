@@ -75,8 +75,11 @@ WatchdogPriority::~WatchdogPriority() {
 
 void WatchdogPriority::take() {
   watchdog_thread_ = own_thread_id();
-  // For an oversubscribed core. Few users may ask for that, and nothing relies on it.
-  const bool privileged = ::setpriority(PRIO_PROCESS, watchdog_thread_, PRIO_MIN) == 0;
+  // Or a round could wait for a turn of every rank on the core. A much greater weight does harm:
+  // where threads are scheduled in groups, it takes the group's share from the rank's own thread.
+  prefer_short_time_slices();
+  const bool privileged = ::setpriority(PRIO_PROCESS, watchdog_thread_,
+                                        ::getpriority(PRIO_PROCESS, watchdog_thread_) - 1) == 0;
   const bool may_turn_real_time = privileged || limit_allows_real_time();
   // Not even the lifter outranks a rank that takes the top priority.
   if (may_turn_real_time && has_one_core()) allow_any_core(watchdog_thread_);
@@ -92,7 +95,11 @@ void WatchdogPriority::prepare_to_sleep(Time now, Time until) {
   if (alarm_) set_alarm(sleep + kFollowPeriod);
   if (now < next_look_) return;
   next_look_ = now + kFollowPeriod;
-  lift(priority_of(rank_thread_));
+  follow_rank();
+}
+
+void WatchdogPriority::follow_rank() {
+  if (const int priority = priority_of(rank_thread_); priority > 0) lift(priority);
 }
 
 void WatchdogPriority::set_alarm(Duration after) const {
@@ -103,7 +110,7 @@ void WatchdogPriority::set_alarm(Duration after) const {
 void WatchdogPriority::lift(int priority) {
   if (priority <= followed_) return;
   const sched_param above{priority + 1};
-  if (::sched_setscheduler(watchdog_thread_, SCHED_FIFO, &above) != 0)
+  if (::sched_setscheduler(watchdog_thread_, SCHED_FIFO | SCHED_RESET_ON_FORK, &above) != 0)
     allow_any_core(watchdog_thread_);
   followed_ = priority;
 }
@@ -112,7 +119,7 @@ void WatchdogPriority::run_lifter() {
   if (!take_highest_priority()) return;
   uint64_t rings = 0;
   while ((::read(alarm_.get(), &rings, sizeof rings) > 0 || errno == EINTR) && !stopping_) {
-    lift(priority_of(rank_thread_));
+    follow_rank();
     if (monotonic_now() - due_at_.load() > kStarvedAfter)
       lift(highest_priority_below_own(watchdog_thread_));
   }

@@ -16,7 +16,8 @@ namespace lc::runtime {
 // A rank that raises its priority later may leave the watchdog no core on which to notice that. So
 // where the process has the right, a *lifter* thread at the top priority looks in its stead.
 // That sleeps on an alarm which the watchdog keeps putting off, and so costs nothing while the
-// watchdog is punctual. If that is long overdue, it looks at the program's other threads too.
+// watchdog is punctual. If that is long overdue, it is lifted above all of the program's threads,
+// and so above any ordinary one.
 // To be made on the rank's thread.
 class WatchdogPriority {
  public:
@@ -28,12 +29,13 @@ class WatchdogPriority {
 
  private:
   void set_alarm(Duration after) const;
+  void follow_rank();
   void lift(int priority);
   void run_lifter();
 
   pid_t rank_thread_ = own_thread_id();
   pid_t watchdog_thread_ = 0;
-  std::atomic<int> followed_ = 0;  // The rank's highest real-time priority so far.
+  std::atomic<int> followed_ = -1;  // The highest priority that it has been lifted above.
   Time next_look_{};
   std::atomic<Time> due_at_{};  // For the watchdog to wake.
 
