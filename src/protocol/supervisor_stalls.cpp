@@ -66,14 +66,9 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Duration in_queues = time_in_long_queues(member, peer);
   const bool is_queued =
       is_behind_queue(now) || (in_queues > Duration(0) && unanswered < limit + in_queues);
-  const Time since = stalled_since(process);
-  const Duration left =
-      recovery::time_left(timing_, StalledLink{limit, now - since, unanswered, is_queued});
+  const Duration left = recovery::time_left(timing_, StalledLink{limit, unanswered, is_queued});
   const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
-  if (left <= Duration(0)) {
-    suspect(watched, peer, unanswered, answered_at);
-    return watched.recovery->note_trouble(since);
-  }
+  if (left <= Duration(0)) return suspect(watched, peer, unanswered, answered_at);
   if (unanswered >= timing_.indirect && limit <= timing_.stalled_link)
     watched.silent_since = std::min(watched.silent_since, answered_at);
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;

@@ -74,7 +74,7 @@ BUGS = {
     "any heartbeat clears a stalled link": (
         "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "detection/time_limits.cpp", "std::min(link.limit - link.unanswered, left_of_stall)", "link.limit"),
+        "detection/time_limits.cpp", "std::max(link.limit - link.unanswered,", "std::max(link.limit,"),
     "a stopped rank is stood in for": ("detection/proxy_heartbeats.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),

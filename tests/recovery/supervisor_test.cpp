@@ -429,14 +429,29 @@ TEST(Supervisor, ADeadLinkLeavesTimeForTheVerdictsOfThousandsOfCommunicators) {
   EXPECT_TRUE(job.frozen(1, 0));
 }
 
+TEST(Supervisor, APeerHasItsWholeSilenceThoughDataToItWasHeldUpBefore) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  job.run(1s);
+  job.run_stalled(3, 2, 900ms);
+  job.cut = {{3, 2}, {2, 3}};
+  job.run_stalled(3, 2, 1300ms);
+  job.cut = {};
+  job.run(1s);
+  EXPECT_FALSE(job.frozen(1, 3));
+}
+
+// Until the second fault, the transport's pings have shown that only TCP is cut.
 TEST(Supervisor, ASecondFaultDoesNotPutOffTheErrorForAStall) {
   Job job(4);
   job.watch(1, {0, 1, 2, 3});
   job.run(1s);
   job.run_stalled(3, 2, 900ms);
   job.cut = {{3, 0}, {3, 1}, {3, 2}, {0, 3}, {1, 3}, {2, 3}};
-  for (const Time end = job.now + 1s; job.now < end; job.run(100ms))
+  for (const Time start = job.now; job.now < start + 1s; job.run(100ms)) {
     job.at(3).handle_stalled(2, job.now);
+    if (job.now == start + 600ms) job.at(3).handle_lost(2, "", job.now, Culprit::kOwnNode);
+  }
   EXPECT_TRUE(job.outcomes(3).contains(1));
 }
 

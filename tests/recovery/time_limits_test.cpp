@@ -76,12 +76,12 @@ TEST(TimeLimits, OfAStalledLink) {
     StalledLink link;
     Duration left;
   } cases[] = {
-      {"a stall", {limit, 1300ms, 1300ms}, 150ms},
-      {"congestion, while probes are answered", {limit, 1800ms, 0ms}, 650ms},
-      {"the answers stop later", {limit, 1500ms, 650ms}, 0ms},
-      {"they may be in a queue", {limit, 1500ms, 1500ms, true}, 50ms},
-      {"the link died in an own pause", {link_limit(kTiming, 400ms, 1), 1s, 1s}, 50ms},
-      {"in a long one", {link_limit(kTiming, 9s, 1), 700ms, 700ms}, 50ms},
+      {"a stall", {limit, 1300ms}, 150ms},
+      {"congestion, while probes are answered", {limit, 0ms}, 1450ms},
+      {"the answers stop later", {limit, 650ms}, 800ms},
+      {"they may be in a queue", {limit, 1500ms, true}, 50ms},
+      {"the link died in an own pause", {link_limit(kTiming, 400ms, 1), 1s}, 50ms},
+      {"in a long one", {link_limit(kTiming, 9s, 1), 700ms}, 50ms},
   };
   for (const auto& [what, link, left] : cases) EXPECT_EQ(time_left(kTiming, link), left) << what;
 }

@@ -55,11 +55,7 @@ Duration link_limit(const Timing& timing, Duration unseen, size_t communicators)
 }
 
 Duration time_left(const Timing& timing, const StalledLink& link) {
-  // If the answers stop only later, that is a second fault, and the stall's time runs on.
-  const Duration left_of_stall =
-      std::max(link.limit + timing.probe - link.stalled, timing.shortest_silence - link.unanswered);
-  return std::max(std::min(link.limit - link.unanswered, left_of_stall),
-                  link.is_queued ? timing.probe : Duration(0));
+  return std::max(link.limit - link.unanswered, link.is_queued ? timing.probe : Duration(0));
 }
 
 }  // namespace lc::protocol::recovery

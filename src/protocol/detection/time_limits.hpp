@@ -46,10 +46,10 @@ struct SilentPeer {
 };
 Duration time_left(const Timing& timing, const SilentPeer& peer);
 
-// A peer to which data has stalled, and which is probed for that.
+// A peer to which data has stalled, and which is probed for that. Only its silence counts, since
+// busy machines hold data up all the time. A cut of TCP alone is the transport's to find.
 struct StalledLink {
   Duration limit{0};  // From `link_limit`, unless the peer may be starting.
-  Duration stalled{0};
   Duration unanswered{0};
   bool is_queued = false;  // The answers may be. Partners' silence then sets the limit.
 };

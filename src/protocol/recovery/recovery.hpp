@@ -140,6 +140,8 @@ class Recovery {
   Time commit_gossiped_since_;
   uint64_t lease_seen_ = 0;
   Time lease_seen_at_;
+  Seats seats_heard_ = 0;
+  Time seat_heard_at_ = kLongAgo;  // The latest of those.
   Time local_call_at_;
   Time excuses_due_at_;
   bool was_paused_;

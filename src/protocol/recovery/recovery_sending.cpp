@@ -19,8 +19,10 @@ std::vector<Rank> Recovery::ranks_to_wake(Time now) {
 Time Recovery::gossip_for_node(Time now) {
   std::vector<Rank> due = ranks_to_wake(now);
   const Duration age = now - started_at_;
+  // Among busy machines a majority takes long to hear, and appeals would only hold the seats up.
+  if (std::exchange(seats_heard_, known_.awake) != known_.awake) seat_heard_at_ = now;
   const bool isolated =
-      heard_majority() ? give_up_at() - now < timing_.roll_call : age >= timing_.isolation;
+      !heard_majority() && std::min(age, now - seat_heard_at_) >= timing_.isolation;
   if (changed_) gossip_.note_change(known_);
   changed_ = false;
   const Time next = gossip_.collect_due(isolated, now, due);

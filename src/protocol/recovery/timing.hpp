@@ -92,9 +92,9 @@ struct Timing {
   // After each datagram, under a Backlog. The gossip of a few nodes is unlikely to be its cause.
   Duration longest_rest(uint32_t nodes) const { return unit * std::min(nodes, 90U) / 3; }
   Duration slow_lag = 50 * unit;  // From here on, a verdict's hops take much of its time.
-  // How long a node may hear from no majority before it gossips straight to the committee. Where
-  // those paths must be opened first they help little, and a thousand openings at once would delay
-  // the ballot.
+  // How long a node that lacks a majority may hear of no further seat, before it gossips straight
+  // to the committee. Where those paths must be opened first they help little, and a thousand
+  // openings at once would delay the ballot.
   Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
   // A node that has heard from no majority for this long may be unable to receive.
   Duration unanswered_alarm = 20 * unit;
