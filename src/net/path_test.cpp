@@ -80,6 +80,10 @@ bool PathTest::is_tcp_blocked() const {
          answered >= std::max(kPongsAgainstHandshake, kAnsweredPerLost * lost);
 }
 
+bool PathTest::doubts_tcp() const {
+  return count(Ping::kWithSyn).answered + count(Ping::kWithHandshake).answered >= kPongsAgainstSyns;
+}
+
 bool PathTest::is_prompt(Time now) const { return now - prompt_at_ < kPromptMemory; }
 
 Duration PathTest::longest_prompt_trip() const { return usual_trip_.value_or(0s) + kLeeway; }

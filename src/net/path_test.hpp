@@ -46,6 +46,8 @@ class PathTest {
   // What a prompt answer may take on the slowest rail.
   Duration longest_trip() const;
   bool is_tcp_blocked() const;
+  // Whether the peer answers so promptly that a dial should have succeeded.
+  bool doubts_tcp() const;
 
  private:
   struct Count {

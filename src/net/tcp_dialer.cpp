@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
+#include <ranges>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
@@ -22,8 +24,7 @@ enum Tag : uint64_t { kConnectorTag, kRelayTag };
 
 // The period of redials and relays during an outage.
 constexpr Duration kRetryPeriod = 100ms;
-// Nodes with near numbers are likely to have connections to the same others. Several take turns,
-// since a relay's own paths can stall.
+// Several take turns, since a relay's own paths can stall.
 constexpr uint32_t kRelays = 4;
 
 // Before a relay, if the direct path answers pings or needs short packets. A relay would cross the
@@ -75,6 +76,7 @@ TcpDialer::TcpDialer(const Settings& settings, const Rails& rails,
 }
 
 void TcpDialer::start(JobRank self, Transport::Directory directory, const JobKey& key) {
+  self_ = self;
   directory_ = std::move(directory);
   connector_.start(
       self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).stream; }, key);
@@ -89,6 +91,14 @@ Duration TcpDialer::scaled(Duration time) const {
 TcpDialer::Outage* TcpDialer::find(ChannelId channel) {
   const auto entry = outages_.find(channel.packed());
   return entry == outages_.end() ? nullptr : &entry->second;
+}
+
+bool TcpDialer::may_be_cut(JobRank peer) const {
+  return std::ranges::any_of(kReliableLanes, [&](Lane lane) {
+    const auto entry = outages_.find(ChannelId{peer, lane}.packed());
+    return entry != outages_.end() && entry->second.may_be_cut() &&
+           entry->second.checked_at - entry->second.began_at >= scaled(2 * kRetryPeriod);
+  });
 }
 
 void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
@@ -172,6 +182,7 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   if (now >= outage.ping_at) ping(channel, outage, now);
   if (!outage.relayed) judge(channel, outage, now);
   const Stage stage = connector_.stage(direct(channel));
+  outage.dial_taken |= stage == Stage::kShakingHands;
   if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
   Time next = std::min(outage.ping_at, now + kRetryPeriod);
   if (now < outage.dial_at) next = std::min(next, outage.dial_at);
@@ -189,6 +200,7 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
     report_loss(channel, outage, outage.failure.empty() ? "nothing gets through" : outage.failure,
                 running ? Culprit::kPeersNode : Culprit::kPeer);
   }
+  if (!outage.may_be_cut()) return next;
   if (now >= outage.relay_at) dial_through_relay(channel, outage, now);
   return std::min(next, outage.relay_at);
 }
@@ -204,6 +216,9 @@ void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
   express_.ping(channel.peer, pinged_at, kind == Ping::kWithHandshake ? kShortestPacketBytes : 0);
   if (rails_.are_several() && now >= outage.time_rails_at) time_rails(channel.peer, now);
   outage.ping_at = now + (testing ? outage.test.period(now) : kRetryPeriod);
+  // Hundreds of nodes may be waiting for one busy process, whose pongs would use up its core.
+  if (shaking_hands && kind == Ping::kAlone && !outage.may_be_cut())
+    outage.ping_at = std::max(outage.ping_at, now + std::min(now - outage.began_at, timeout_) / 4);
 }
 
 // Seldom, and once for all lanes: a datagram that too many others overtake is taken for a replay.
@@ -222,16 +237,30 @@ void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
 // The gaps grow with each round, or a slow handshake would always be replaced before it ended.
 void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) {
   outage.relay_at = now + doubled(kRetryPeriod, outage.relay_dials / kRelays, 32 * kRetryPeriod);
-  std::vector<JobRank> relays = healthy_peers();
-  std::erase(relays, channel.peer);
+  const std::vector<JobRank> relays =
+      relays_to(channel.peer, now - outage.began_at >= scaled(kDirectDialsFirst));
   if (relays.empty()) return;
-  std::ranges::stable_sort(relays, {}, [&](JobRank relay) {
-    return std::max(relay, channel.peer) - std::min(relay, channel.peer);
-  });
   const Route route{channel,
                     relays[outage.relay_dials++ % std::min<size_t>(kRelays, relays.size())]};
   const bool begun = connector_.stage(route) == Stage::kShakingHands;
   if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route);
+}
+
+// One on each third node, the nearest to the peer's first. A rank with few neighbours may know
+// none, and then takes those nodes' first ranks.
+std::vector<JobRank> TcpDialer::relays_to(JobRank peer, bool may_be_strangers) const {
+  const uint32_t target = node_of(peer);
+  std::map<std::pair<uint32_t, uint32_t>, JobRank> by_distance;
+  const auto add = [&](JobRank relay) {
+    if (const uint32_t node = node_of(relay); node != target && node != node_of(self_))
+      by_distance.try_emplace({std::max(node, target) - std::min(node, target), node}, relay);
+  };
+  std::ranges::for_each(healthy_peers(), add);
+  if (by_distance.empty() && may_be_strangers && opens_paths_freely()) {
+    for (JobRank rank = 0; rank < node_of_.size(); ++rank) add(rank);
+  }
+  const auto relays = std::views::values(by_distance);
+  return {relays.begin(), relays.end()};
 }
 
 // In order of rank.
@@ -357,9 +386,10 @@ void TcpDialer::on_relay_reached(ChannelId channel) {
   if (Outage* outage = find(channel)) outage->relay_reached = true;
 }
 
-// An untried path can be slow to open, and where that is so, opening many more does harm.
 void TcpDialer::on_relay_request(JobRank target, Fd caller) {
-  if (!std::ranges::binary_search(healthy_peers(), target)) return;
+  const auto is_beside_target = [&](JobRank peer) { return node_of(peer) == node_of(target); };
+  const bool may_open = opens_paths_freely() && target < node_of_.size();
+  if (!may_open && std::ranges::none_of(healthy_peers(), is_beside_target)) return;
   if (Fd onward = connector_.connect(target, rail_for({target, Lane::kControl})).socket)
     relay_.open(std::move(caller), std::move(onward));
 }

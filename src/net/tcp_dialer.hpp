@@ -72,6 +72,9 @@ class TcpDialer final : TcpConnector::Client {
   // Stops dialing, and `for_good` also does as TcpConnector::give_up.
   void give_up(JobRank peer, bool for_good);
   void restart_outages(const std::function<bool(JobRank)>& of_peer, Time now);
+  bool may_be_cut(JobRank peer) const;
+  // It must outlive the dialer. Without it, each process counts as a node.
+  void know_nodes(std::span<const uint32_t> node_of) { node_of_ = node_of; }
   void leave_time_for_verdicts(Duration time) { time_for_verdicts_ = time; }
 
   // Readable when `advance` has work.
@@ -83,6 +86,10 @@ class TcpDialer final : TcpConnector::Client {
 
  private:
   struct Outage {
+    // A machine that takes a dial is within reach, and more dials would only keep its process
+    // busier. That is so unless the process answers pings at once, or new connections are useless.
+    bool may_be_cut() const { return !dial_taken || cause.recurring || test.doubts_tcp(); }
+
     Cause cause;
     bool relayed = false;  // A connection through a relay works.
     Time checked_at{};
@@ -91,6 +98,7 @@ class TcpDialer final : TcpConnector::Client {
 
     Time dial_at{};  // The earliest time for the next direct dial.
     Time dialed_at{};
+    bool dial_taken = false;  // By the peer's machine.
     uint32_t abandoned_handshakes = 0;
     uint32_t failures = 0;
     std::string failure;
@@ -121,7 +129,11 @@ class TcpDialer final : TcpConnector::Client {
   void time_rails(JobRank peer, Time now);
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
+  std::vector<JobRank> relays_to(JobRank peer, bool may_be_strangers) const;
   std::vector<JobRank> healthy_peers() const;
+  // An untried path can be slow to open, and where that is so, opening many more does harm.
+  bool opens_paths_freely() const { return path_setup_ == Duration(0); }
+  uint32_t node_of(JobRank rank) const { return rank < node_of_.size() ? node_of_[rank] : rank; }
   void handle_refusal(ChannelId channel, Outage& outage, Time now);
   void judge(ChannelId channel, const Outage& outage, Time now);
   Duration time_to_open(const Outage& outage) const;
@@ -139,6 +151,8 @@ class TcpDialer final : TcpConnector::Client {
   TcpConnector connector_;
   TcpRelay relay_;
   Transport::Directory directory_;
+  JobRank self_ = 0;
+  std::span<const uint32_t> node_of_;
 
   std::unordered_map<uint64_t, Outage> outages_;  // By packed channel.
   Time due_ = kNever;

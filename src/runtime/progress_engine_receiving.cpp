@@ -155,10 +155,9 @@ void ProgressEngine::on_damaged(JobRank from) {
 void ProgressEngine::on_stalled(JobRank peer) {
   const Duration age = stall_ages_.note_report(monotonic_now(), peer) - deps_.settings.path_setup;
   if (age >= Duration(0)) deps_.watchdog.report_stalled(peer);
-  const Group* group = survey_.is_called_for(age) ? group_in_use_with(peer) : nullptr;
-  if (group == nullptr) return;
-  LinkSurvey::request(peer, *transport_);
-  survey_.conduct(*group, *transport_, monotonic_now());
+  if (!survey_.is_called_for(age) || !transport_->may_be_cut(peer)) return;
+  if (const Group* group = group_in_use_with(peer))
+    survey_.handle_stall(*group, peer, age, *transport_, monotonic_now());
 }
 
 // The watchdog may be watching a shrunk communicator already, which has lost nothing by this.
