@@ -256,6 +256,16 @@ class TimedMessages(ProgramTest):
             export GLOO_SOCKET_IFNAME=fast,lo""")
         self.assertIn("holds 1", finished.stdout, finished)
 
+    def test_a_long_one_is_not_taken_for_its_receivers_silence_while_survivors_gather(self):
+        finished = over_a_slow_link("""
+            from latecomer.torch import _losses, _survivors
+            _survivors._unconfirmed_since_s[_losses.world().job] = 0
+            own, answer = torch.full([150_000], rank), torch.tensor(rank)
+            dist.barrier()
+            (dist.recv(own, 0), dist.send(answer, 0)) if rank else (dist.send(own, 1), dist.recv(answer, 1))
+            print("holds", own.sum().item(), answer.item())""")
+        self.assertEqual(finished.stdout.count("holds 0 1"), 2, finished)
+
 
 class Exceptions(ProgramTest):
     def test_threads_may_finish_a_checkpoint_after_one_that_is_uncaught(self):

@@ -65,22 +65,42 @@ class Echo {
     }
   }
 
-  // To be called again and again, since it must have asked.
+  // For the bytes of each send, as it starts and as it has ended.
+  void note_send(int rank, size_t bytes, bool has_ended) {
+    const std::lock_guard lock(mutex_);
+    (has_ended ? sent_[rank].ended : sent_[rank].started) += bytes;
+  }
+
+  // To be called again and again, since it must have asked. Never if the question may be queued
+  // behind this rank's own messages.
   bool is_silent(int rank) {
+    constexpr size_t kMostBytesAhead = 64 * 1024;
     constexpr std::chrono::milliseconds kBetweenQuestions(100);
     const auto now = std::chrono::steady_clock::now();
     const auto question = question_for(rank, 0, now - kBetweenQuestions);
-    return question && !question->is_over() && question->asked + kSilence < now;
+    const std::lock_guard lock(mutex_);
+    return question && !question->is_over() && question->asked + kSilence < now &&
+           sent_[rank].started - sent_[rank].arrived <= kMostBytesAhead;
   }
 
  private:
+  // All the bytes for one rank so far.
+  struct Sent {
+    size_t started = 0;
+    size_t ended = 0;
+    size_t ended_before_question = 0;
+    size_t arrived = 0;  // Those that had ended before a question which is over.
+  };
+
   // One that is open, or not older than that. Null if the rank has gone.
   std::shared_ptr<const Question> question_for(int rank, int device,
                                                std::chrono::steady_clock::time_point oldest) try {
     const std::lock_guard lock(mutex_);
     std::shared_ptr<const Question>& latest = questions_[{rank, device}];
-    if (!latest || (latest->is_over() && latest->asked < oldest))
-      latest = std::make_shared<Question>(*gloo_, rank, first_tag_ + device);
+    if (latest && !(latest->is_over() && latest->asked < oldest)) return latest;
+    latest = std::make_shared<Question>(*gloo_, rank, first_tag_ + device);
+    if (Sent& sent = sent_[rank]; device == 0)
+      sent.arrived = std::exchange(sent.ended_before_question, sent.ended);
     return latest;
   } catch (const std::exception&) {
     return nullptr;
@@ -104,6 +124,7 @@ class Echo {
   const int first_tag_;
   std::mutex mutex_;
   std::map<std::pair<int, int>, std::shared_ptr<const Question>> questions_;
+  std::map<int, Sent> sent_;
   std::vector<std::jthread> threads_;
 };
 

@@ -102,7 +102,7 @@ class PointToPoint::Transfer final : public ListedWork {
     if (target_.defined()) {
       source_ = work->sourceRank();
     } else {
-      owner_->has_sent_ = true;
+      owner_->note_send(*partner_, message_, true);
     }
     {
       const std::lock_guard lock(mutex_);
@@ -207,6 +207,11 @@ std::shared_ptr<Echo> PointToPoint::echo() {
   return echo_;
 }
 
+void PointToPoint::note_send(int to, const Tensor& message, bool has_ended) {
+  has_sent_ = true;
+  if (const auto own = echo()) own->note_send(to, message.nbytes(), has_ended);
+}
+
 void PointToPoint::close() {
   PythonObject store;  // Or a handle that the program keeps would keep its server.
   c10::intrusive_ptr<c10d::Backend> closing;
@@ -241,7 +246,7 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
   header_of(messages[0]) = {static_cast<int32_t>(tensor.scalar_type()), gloo()->getRank(),
                             tensor.numel()};
   copy_values(tensor, body_of(messages[0], tensor));
-  has_sent_ = true;
+  note_send(to, messages[0], false);
   const at::DisableRecordFunctionGuard unrecorded;  // Gloo's record could outlive its profile.
   return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), to, messages[0], Tensor(),
                                        timeout, shared_from_this());

@@ -46,6 +46,7 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
 
   c10::intrusive_ptr<c10d::Backend> gloo();
   std::shared_ptr<Echo> echo();
+  void note_send(int to, const Tensor& message, bool has_ended);
   std::vector<c10::intrusive_ptr<Transfer>> open_receives();
   // For these three, no rank means all.
   std::vector<c10::intrusive_ptr<Transfer>> receives_begun_by(std::optional<int> rank);
