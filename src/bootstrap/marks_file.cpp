@@ -81,21 +81,23 @@ void hand_on_marks(const Fd& earlier_stages, const Fd& stages) {
   if (!entries.empty()) write_entries(stages.get(), std::move(entries));
 }
 
-MarksFile::MarksFile(Stage stage) : stage_(stage), file_(stages_fd()) {}
+MarksFile::MarksFile(Stage stage) : stage_(stage), fd_(stages_fd()) {}
 
 std::optional<Marks> MarksFile::read() const {
-  const Lock lock(file_);
-  std::vector<Entry> entries = read_entries(file_);
+  const int file = stages_fd(fd_);
+  const Lock lock(file);
+  std::vector<Entry> entries = read_entries(file);
   const auto own = std::ranges::find(entries, stage_, &Entry::stage);
   return own == entries.end() ? std::nullopt : std::optional(std::move(own->marks));
 }
 
 void MarksFile::write(const Marks& marks) const {
-  const Lock lock(file_);
-  std::vector<Entry> entries = read_entries(file_);
+  const int file = stages_fd(fd_);
+  const Lock lock(file);
+  std::vector<Entry> entries = read_entries(file);
   std::erase_if(entries, [&](const Entry& each) { return each.stage == stage_; });
   entries.push_back({stage_, marks});
-  write_entries(file_, std::move(entries));
+  write_entries(file, std::move(entries));
 }
 
 }  // namespace lc::bootstrap

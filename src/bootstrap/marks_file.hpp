@@ -23,7 +23,7 @@ class MarksFile {
 
  private:
   Stage stage_;
-  int file_;
+  int fd_;  // The program may clear its environment later.
 };
 
 }  // namespace lc::bootstrap

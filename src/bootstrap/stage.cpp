@@ -300,7 +300,10 @@ Header header_of(const Fd& file) {
 }  // namespace
 
 int stages_fd() {
-  const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
+  return stages_fd(static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX)));
+}
+
+int stages_fd(int fd) {
   if (is_a_stages_file(fd)) return fd;
   throw Error(LC_ERR_STARTUP,
               fmt::format("the launcher's file ({}={}) is gone: a program that was run in between "

@@ -32,6 +32,8 @@ inline constexpr const char* kProgramMark = "latecomer-program";
 
 // A rank's. Make no copy of it: to close one would end this process's locks on the file.
 int stages_fd();
+// Returns `fd`, unless that is no longer the file.
+int stages_fd(int fd);
 // For the launcher, each time that it starts a rank.
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.

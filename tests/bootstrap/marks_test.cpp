@@ -124,6 +124,7 @@ TEST(MarksFile, KeepsStagesApartAndOutlastsAKillAtAnyTime) {
   };
   const MarksFile first({.name = 1});
   const MarksFile second({.name = 2});
+  ::unsetenv(kStagesFdVariable);  // NOLINT(concurrency-mt-unsafe)
   first.write(marks_of(5));
   EXPECT_EQ(second.read(), std::nullopt);
   second.write(marks_of(0));

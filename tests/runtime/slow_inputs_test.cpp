@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "runtime/job.hpp"
 
@@ -83,6 +84,23 @@ TEST_F(SlowInputs, AreLeftOffAtAFailure) {
     comm.barrier();
     EXPECT_EQ(lc_barrier(own.get()), LC_ERR_FAILED);
   }
+}
+
+TEST_F(SlowInputs, TheErrorOfASaveDoesNotWaitForItsCopyToBeFreed) {
+  const auto resident_bytes = [] {
+    int64_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages >> pages;
+    return pages * ::getpagesize();
+  };
+  latecomer::Communicator own = comm.dup();
+  const std::vector<char> part(rank == 0 ? 64 << 20 : 0);
+  lc_request* request = nullptr;
+  if (rank == 0) lc_isave(own.get(), part.data(), part.size(), &request);
+  const int64_t with_the_copy = resident_bytes();
+  comm.barrier();
+  lc_comm_abort(own.get());
+  EXPECT_EQ(rank == 0 ? lc_wait(&request) : lc_barrier(own.get()), LC_ERR_FAILED);
+  EXPECT_LT(with_the_copy - resident_bytes(), 48 << 20);
 }
 
 TEST_F(SlowInputs, CountAsArrivedForTheDeadline) {

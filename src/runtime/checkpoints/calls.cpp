@@ -53,11 +53,14 @@ class CheckpointCall : public Stages {
     const std::lock_guard lock(store_->user_mutex);
     require_no_user(*store_);
     store_->user = &request;
+    store_->left_over = {};
   }
 
   ~CheckpointCall() override {
     const std::lock_guard lock(store_->user_mutex);
-    if (store_->user == &request_) store_->user = nullptr;
+    if (store_->user != &request_) return;
+    store_->user = nullptr;
+    store_->left_over = {std::move(own_), std::move(kept_)};
   }
 
   void take_input(ByteView input, uint64_t first, uint64_t bytes) override {

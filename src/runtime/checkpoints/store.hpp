@@ -59,6 +59,8 @@ class Store {
   std::mutex user_mutex;
   const Request* user = nullptr;  // It alone may touch `restored` while it is pending.
   std::optional<Restored> restored;
+  // The last call's part and copies. To free gigabytes takes seconds, which an error cannot spare.
+  std::pair<Copy, std::vector<Copy>> left_over;
 
  private:
   mutable std::mutex mutex_;
