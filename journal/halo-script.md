@@ -172,7 +172,7 @@ It was not kept. A program that computes between the start and `lc_wait` has its
 ## What is left
 
 1. **One limit for a node.** With cores of their own, each process paces its own parcels. The fault tests with congestion and narrowed links pass, but no capped link was timed.
-2. **A gather's root** takes a connection from every rank whose parcel is long or lost. Its senders should gather by node.
+2. **A gather's root** took a connection from every rank whose parcel was long or lost. Its senders [now gather by node](parcels-by-relays.md).
 3. **libfabric.** Parcels are frames of each process's own transport, so every rank with a remote peer locks memory for slots. That was not timed.
 4. **The simulators still play the engine's halo** unless they are told otherwise, so `protocol/schedule/halo_exchange` and `engine/halo_bundles` stay. The rig can no longer measure its costs, and keeps the stored ones.
 5. **The seeded faults play no crates.** The pause test, `runtime.lost_crates` and the `bundled_*` scenarios do. The first catches a planted bug that drops a crate at the commit.
