@@ -66,7 +66,7 @@ if(NOT LATECOMER_SANITIZE)
                    ResetsOfSsh LateResetsOfSsh)
   set_tests_properties(launch.OutagesBesideAnotherJob launch.LossesBesideAnotherJob
                        PROPERTIES PROCESSORS 1)  # They mostly wait.
-  lc_program_tests(launch given_up_hosts_test.py GivenUpBySsh GivenUpBySlurm)
+  lc_program_tests(launch given_up_hosts_test.py GivenUpBySsh GivenUpBySlurm GivenUpOpenBugs)
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart
@@ -89,5 +89,5 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch input_test.py RestartsAndInput InputOpenBugs)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
   set_property(TEST launch.ResetOpenBugs launch.StageOpenBugs launch.MpirunInARank
-               launch.RemainsOpenBugs launch.InputOpenBugs APPEND PROPERTY LABELS open-bugs)
+               launch.RemainsOpenBugs launch.InputOpenBugs launch.GivenUpOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

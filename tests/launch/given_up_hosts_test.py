@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from clusters import SlurmCluster, SshCluster, wait_until
+from open_bugs import expected_to_fail, promise
 from programs import LATECOMER
 
 # More than the pipes and the launcher hold.
@@ -143,6 +144,21 @@ class GivenUpBySsh(Scene, SshCluster):
         self.assertTrue(finished.stdout == PRINTED, len(finished.stdout))
         self.assertIn("warned\n", finished.stderr)
         self.assertEqual(self.saved_files(), [])
+
+
+class GivenUpOpenBugs(Scene, SshCluster):
+    @expected_to_fail
+    def test_output_outlasts_a_daemon_that_is_killed_before_it_has_saved(self):
+        job = self.start_job("--hosts", "a,b", "--", "sh", "-c", AWAIT_GO + "[ $RANK = 0 ] || { echo result; : >printed; }")
+        self.await_ranks()
+        daemon = self.daemon_and_launcher_on("b")[0]
+        os.kill(daemon, signal.SIGSTOP)
+        (self.scratch / "go").touch()
+        wait_until((self.scratch / "printed").exists, "the rank's output")
+        os.kill(daemon, signal.SIGKILL)
+        finished = self.finish(job)
+        self.assertEqual(finished.returncode, 255)
+        promise("result" in finished.stdout + "".join(file.read_text() for file in self.saved_files()), "the line is lost")
 
 
 class GivenUpBySlurm(Scene, SlurmCluster):

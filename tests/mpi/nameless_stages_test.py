@@ -5,6 +5,7 @@ import itertools
 import sys
 import unittest
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 MISMATCH = "only one MPI or PyTorch program without naming its stage"
@@ -120,6 +121,10 @@ class NamelessStages(ProgramTest):
     def test_nor_is_a_tools_forked_worker_that_loads_the_library(self):
         worker = "os.fork() or (ctypes.CDLL(os.environ['LIBRARY']), os._exit(0)); os.wait()"
         self.assertEqual(self.met(f'"$0" -c "import ctypes, os; {worker}" && meet a'), ["a", "a"], self.job.stderr)
+
+    @expected_to_fail
+    def test_nor_is_a_tool_that_leaves_by_a_quick_exit(self):
+        promise(self.met("ON=01 DO='os._exit(0)' meet tool && meet a") == ["a", "a"], "the program after it was refused")
 
     def test_a_process_namespace_changes_nothing(self):
         if run("unshare", "--fork", "--pid", "true").returncode != 0:
