@@ -1,6 +1,6 @@
 lc_test(bootstrap SOURCES cipher_test.cpp allgather_tree_test.cpp interface_test.cpp discovery_test.cpp lineup_test.cpp
                           altered_records_test.cpp reachability_test.cpp rejoin_host_test.cpp ../support/libfabric_leaks.cpp
-                          marks_test.cpp stock_test.cpp table_test.cpp topology_test.cpp
+                          marks_test.cpp stock_test.cpp strikes_test.cpp table_test.cpp topology_test.cpp
         LINKS lc_bootstrap)
 
 add_executable(rejoin_request_test rejoin_request_test.cpp)
