@@ -1,4 +1,4 @@
-"""Open bugs: what PyTorch's back end does with uncommon waits."""
+"""Open bugs: what PyTorch's back end does with uncommon waits and tensors."""
 
 import textwrap
 import unittest
@@ -37,6 +37,15 @@ class OddTensors(Scene):
                     print("returned", first.wait(datetime.timedelta(seconds=2)))
                 dist.barrier(side), second.wait()""")
         promise("returned" in output, "it waited for the second collective too")
+
+    @expected_to_fail
+    def test_a_sparse_sum_rounds_once_though_an_index_is_repeated(self):
+        output = self.outcome("""
+            values = torch.tensor([1e100, 1] if rank else [-1e100, 0], dtype=torch.float64)
+            gradient = torch.sparse_coo_tensor([[0, 0]], values, (1,))
+            dist.all_reduce(gradient)
+            print(f"the sum is {gradient.to_dense().item()}")""")
+        promise("the sum is 1.0" in output, output)
 
 
 if __name__ == "__main__":

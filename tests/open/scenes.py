@@ -60,3 +60,8 @@ class Scene(ProgramTest):
         self.start(*argv)
         await_set_up(self.has_ended, "the job's end")
         return self.command.wait()
+
+    def play_well(self, *argv):
+        """For a job that must succeed before its bug can show."""
+        if self.play(*argv) != 0:
+            raise SpoiledSetUp(f"the job has failed: {self.output()}")

@@ -37,6 +37,7 @@ function(detection_tests file)
 endfunction()
 
 detection_tests(aftermath_test.py)
+detection_tests(bad_moments_test.py)
 detection_tests(blame_test.py)
 detection_tests(broken_paths_test.py)
 detection_tests(busy_cores_test.py RUN_SERIAL ON)
