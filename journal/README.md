@@ -50,6 +50,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang. |
 | [How does a script exchange halos?](halo-script.md) | One parcel each way for every pair of peers, so that a mismatch needs no clock and no balance between nodes. |
 | [All-to-alls, gathers and scatters?](all-to-alls.md) | They are lists for a halo exchange, in which a rank sends one crate to each node. |
+| [How do short blocks cross a large job?](parcels-by-relays.md) | Through first ranks and a tree of relays. They are sent again only on request. |
 
 ## Schedules
 
@@ -127,18 +128,23 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 |---|---|
 | [Can recovery serve a million ranks?](a-million-ranks.md) | Sets are runs, and gossip starts with the nearest. Simulated up to 262,144 ranks. |
 | [Why was a node's restart slow?](restarting-a-node.md) | The launcher read all of `/proc` three times for each rank. What is left is the wait for the verdict, and start-up itself. |
+| [Which inputs allow a restart?](safe-restarts.md) | Only those that are known to be safe. Named pipes that a rank opens by itself are still a guess. |
+| [Which scripts go just as wrong without our launcher?](wrong-without-our-launcher.md) | Seven, under MPI's launchers or `torchrun`. They stay rules of use. |
 | [What if the verdict is too late for the error?](overtime.md) | A call of its own takes the ballot up again. Survivors go on if their successes are the same. |
 | [Why did 8,192 ranks take so long to start?](starting-a-large-job.md) | Each rank unpacked and hashed every record. Tables now hold only what neighbours do not share. |
 | [Do 8,192 ranks keep the promises through faults on small machines?](faults-on-machines-that-stall.md) | One loss costs one shrink, and no value is wrong. Up to 4% of the errors are late. |
 | [What if healthy machines stall for a second?](machines-that-stall.md) | Those who saw a rank after the loss answer the roll call for it. No stall of 1.3 s evicts anybody on a quick network. |
+| [Why did 8,192 healthy ranks fail?](bounded-answers-to-delay.md) | Dials and appeals in answer to a delay made busy machines busier. Those are now bounded, but 4 of 15 jobs with a pause still lost healthy ranks. |
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained, with packets too far apart to be taken for one. With that mended, 1 job in 2,100 still fails. |
 | [Does the watchdog make ranks late?](watchdogs-in-step.md) | In every step of a large job, it did. All now wake at the same moments. |
 | [How to keep checkpoints in other nodes' memory?](checkpoints-in-memory.md) | By the public collectives. A restore takes the newest save that no rank has left unsealed. |
+| [Which checkpoint is the newest?](which-checkpoint-is-newest.md) | One rule decides, by marks that outlast a restart. The page says what cannot be known. |
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
 | [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |
 | [Which hash guards a body?](keyed-hash.md) | Carry-less NH, a polynomial and SipHash, with a proof. It is nearly as quick as XXH3, and libraries took 5 to 27 times as long. |
+| [Can keys be private without a shared secret?](keys-without-a-secret.md) | Yes, by X25519 around a ring. Frames over TCP also got a MAC. |
 | [Is TCP's checksum enough?](checksums.md) | No: one changed byte gave a wrong sum. Every frame now has a 64-bit checksum, which costs 2 to 3%. |
 | [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
 | [What if a connection breaks?](reconnecting.md) | It is made again, through a third node if need be. Dropping the copies saved a fifth of a step. |
@@ -168,6 +174,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And after the last fixes?](independent-check-12.md) | No broken promise in two runs of 206 jobs. The first still failed: with its seed, one planted lie is never told. |
 | [What has become looser since the release?](reading-since-the-release.md) | Four tests still are. The changelog hid its upgrade steps, and eight bugs had become rules of use. |
 | [And once ranks play scripts?](independent-check-13.md) | No broken promise in 703 jobs, with the new calls. Of 254 cases of earlier bugs six fail, none with a wrong result. Unbound ranks can be slower than they were. |
+| [Are the tests that later fixes changed as strict as before?](second-reading-of-the-bug-round.md) | Most are. One had been deleted, and a few tests and promises are looser. |
 | [Do all fault scenarios pass on new seeds?](all-scenarios-again.md) | No result was wrong. Four jobs of 466, the soak and 16 simulated runs failed, by known issues or the tests' own faults. |
 | [Were whole kinds of fault fixed, or only the listed cases?](both-lists-of-cases.md) | 133 cases of 138 pass. Variations of them found three more bugs, which were fixed. |
 | [Do the fixes of start-up hold?](breaking-the-start-up-fixes.md) | Seven gaps were found and closed, three of them wrong results with exit code 0. |
@@ -192,6 +199,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a user learn what there is to gain?](what-would-i-gain.md) | From the shim's shares of time and bytes. A recording says what it leaves out. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [And the sums that it cannot take?](carried-sums.md) | MPI reduces exact partial sums, in rounds. A persistent sum gets an order of its own. |
+| [What may the shim start in MPI, and when?](shim-order-in-mpi.md) | It knows the open copies, and holds still beside them. A carried sum ends with MPI's barrier, and then ours. |
 | [How is Python bound?](python.md) | With ctypes, and a compiled module for the usual calls. Waits are made in short turns, so that Ctrl-C gets through. |
 | [How did PyTorch first use it?](pytorch.md) | Through a process group written in Python, with one thread that waits while the program computes. |
 | [And PyTorch 2?](pytorch-native.md) | Through a native back end, whose gate holds collectives behind callbacks. The wrappers of futures could not go. |
