@@ -46,3 +46,18 @@ An `_init` that waits for nobody would need neither, but then no persistent sum 
 
 They succeed beside a lost rank exactly as without us. In a plain program of three ranks whose root was stopped, `MPI_Bcast`, `MPI_Gather` and `MPI_Reduce` all gave the two others `MPI_SUCCESS`, under Open MPI 4.1 and 5.0 and MPICH 4.0.
 [Two attempts](bugs/calls-of-mpis-are-not-agreed.md) to add an agreement are in the journal: it hangs programs that count on leaving early.
+
+## MPICH's tests
+
+We played MPICH 4.0.2's tests of communicators, and of nonblocking, persistent and intercommunicator collectives, with those of threads for `MPI_Comm_idup` and collectives. Each ran once under the shim, on two emulated nodes of three busy cores, for at most 20 s.
+One that failed was played again without the shim. `ctxalloc`, `ctxsplit` and `ic2` were left out for their size, as were those that do not compile against an MPI.
+
+| MPI | Pass | Fail without the shim too | Differ |
+|---|--:|--:|---|
+| Open MPI 4.1 | 51 | 5 | `comm_idup_nb`. Played five more times for 8 s, it never ended, with the shim or without |
+| Open MPI 5.0 | 72 | 6 | |
+| MPICH 4.0 | 73 | 4 | `cmsplit2`, on 12 ranks. It passes in 40 s, and in 9 s without the shim |
+| MPICH 5.0 | 77 | 1 | |
+| The standard interface | 75 | 3 | |
+
+`comm_idup_iallreduce` now passes under all five. Running out of time counts as failing, so some of the third column may only be slow.
