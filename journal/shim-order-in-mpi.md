@@ -22,7 +22,8 @@ Open MPI's `MPI_Comm_idup` starts collectives from within that progress, so [a r
 | `MPI_Init`, `MPI_Finalize`, spawns, connections and sessions | The roll call, the settings and the summary | Within that collective, before the program has the communicator or after it is done with it |
 
 The 2 s are a compromise. Another rank may begin its copy only after a message that this one sends later, so a wait without a limit could hang a right program. No wait gives a wrong sum if the program starts a nonblocking collective on that copy's parent next.
-An `_init` that waits for nobody would need neither, but then no persistent sum could be taken.
+The wait cannot help if only some members of the copy make an `_init`: three ranks then summed 1000 each to 2005 (`test_some_ranks_may_make_a_persistent_sum_beside_an_open_copy`, marked).
+An `_init` that waits without progress would deadlock with a member that first waits for the copy. One that waits for nobody would be right, but it must set the library's communicator up in the background, which was not built.
 
 ## Options for open copies
 

@@ -9,6 +9,8 @@ But the shim probed MPI in every taken call, and started a carried sum's barrier
 
 **Fix.** The shim knows which copies are open. Meanwhile it makes no progress where MPI would make none, and leaves no collective for later. [The list of places](../shim-order-in-mpi.md) has three more than the tester found: buffered sends, `MPI_Start` after one, and a persistent sum's `_init`.
 
+**Left.** An `_init` that only some members of the copy make, on another communicator.
+
 **Test.** `OpenCopy.*` in `mpi.*_sums`.
 
 **Cost.** Beside an open copy, a carried sum starts all its rounds at once, and a persistent sum's `_init` waits for the copy. Nothing changes under MPICH.
