@@ -40,6 +40,13 @@ One machine, with a network namespace for each node and all on four cores. Dials
 
 On six cores of a busy machine, an all-to-all of 8 bytes took 0.3 to 0.4 s among 1,024 ranks and 1.5 to 2.5 s among 1,536 on 96 nodes, after a first of 1.9 and 4.8 s. The profile of the second was flat.
 
+**The cost.** These are a ring's halos of 1,000 bytes, back to back on a very busy machine, so they are rough: the median us of three runs in turn with f3f81d39.
+
+| | Before | Now |
+|---|--:|--:|
+| 2 nodes of 2, a core each | 31, 29, 23 | 80, 21, 28 |
+| 3 nodes of 4 on two cores | 508, 667, 578 | 855, 630, 920 |
+
 ## Wrong guesses
 
 - **That a look could simply offer a stray crate's head to the player,** to find a peer in another call. Admitting a head first joins what has been posted, and so could claim the row of a parcel that was wanted after all. One job in twenty hung.
