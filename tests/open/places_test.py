@@ -1,10 +1,12 @@
 """Open bugs: nobody can tell a machine that is cut off or frozen from a dead one."""
 
+import time
 import unittest
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER
 from scenes import Scene, comes_true
+from spares_test import JobWithSpares
 
 # Each pair of machines has a network and a home of its own.
 NEW_MACHINES = """
@@ -47,6 +49,17 @@ class Places(Scene):
     def test_a_launcher_that_is_frozen_for_long_keeps_its_place_from_a_spare(self):
         self.play("sh", "-c", FROZEN, LATECOMER, BIN.parent / "tests/meet")
         promise("spare has met" not in self.output(), "the spare has taken it")
+
+
+class PlacesUnderSpares(JobWithSpares):
+    @expected_to_fail
+    def test_two_hosts_that_may_have_state_beside_the_checkpoint_outlast_a_cut(self):
+        self.begin("a,b,c,d,e,spare1,spare2", before="export SAVES=1;")
+        cut = self.cut_off("b", "d")
+        time.sleep(5)
+        self.lab.heal(cut)
+        replaced = self.await_line("spares")
+        promise(not replaced, f"spares have the places of the living ranks {replaced}")
 
 
 if __name__ == "__main__":

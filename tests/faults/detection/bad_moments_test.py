@@ -4,11 +4,12 @@ import ctypes
 import os
 import signal
 import unittest
+from socket import IPPROTO_TCP
 from time import monotonic, sleep
 
 from late_verdicts_test import refusals, shrink_until_it_works
 from open_bugs import SpoiledSetUp, expected_to_fail, promise
-from rank import LC_FLOAT64, LC_SUM, lc, libc
+from rank import LC_FLOAT64, LC_SUM, lc, libc, summing
 from wired_job import Job, wait_until
 
 LONGEST_STALL_S = 1.3
@@ -86,8 +87,17 @@ class Losses(unittest.TestCase):
         job.promise_errors([6], killed_at)
 
     @expected_to_fail
+    def test_a_cut_does_not_put_off_the_error_for_data_that_was_stuck(self):
+        job = self.enterContext(Job([1] * 4, summing(4096)))
+        job.warm_up(0.5)
+        stuck_at = job.network.cut_off([3], protocol=IPPROTO_TCP, above_bytes=60)
+        sleep(0.9)
+        job.network.cut_off([3])
+        job.promise_errors(job.ranks(), stuck_at)
+
+    @expected_to_fail
     def test_a_kill_is_reported_in_time_where_only_short_packets_pass(self):
-        job = self.enterContext(Job([2] * 4, lambda me: me.sums(count=128)))
+        job = self.enterContext(Job([2] * 4, summing(128)))
         job.warm_up(0.5)
         job.network.drop(job.network.everyone, job.network.everyone, above_bytes=300)
         job.stay_healthy(2)

@@ -1,5 +1,6 @@
 """What ranks do about data that is held up: they dial little, go round a dead link, and still keep the 2 s."""
 
+import ctypes
 import os
 import unittest
 from pathlib import Path
@@ -7,7 +8,7 @@ from socket import IPPROTO_TCP
 from time import monotonic, sleep
 
 from open_bugs import promise
-from rank import summing
+from rank import LC_FLOAT64, lc, summing
 from wired_job import Job, wait_until
 
 BLOCK_BYTES = 1 << 17
@@ -73,6 +74,20 @@ class Delays(unittest.TestCase):
             job.warm_up(0.5)
             job.go()
             sleep(0.15)  # Rank 3 has then sent all that it has for rank 4.
+            job.network.drop([1], [2])
+            job.network.drop([2], [1])
+            job.promise_no_error(3)
+            job.promise_progress()
+
+    def test_data_goes_round_a_dead_link_after_an_all_to_all(self):
+        def program(me):
+            blocks = ctypes.create_string_buffer(BLOCK_BYTES * lc.lc_comm_size(me.world))
+            if me.check(lc.lc_alltoall(me.world, blocks, blocks, ctypes.c_uint64(BLOCK_BYTES // 8), LC_FLOAT64), me.world):
+                while me.pass_block(BLOCK_BYTES):
+                    sleep(0.2)
+
+        with Job([6] * 4, program) as job:
+            job.warm_up(2)  # The all-to-all's connections are then idle.
             job.network.drop([1], [2])
             job.network.drop([2], [1])
             job.promise_no_error(3)
