@@ -7,8 +7,8 @@ A second reader (a model), who wrote none of the fixes, read every test that was
 | What | How it is looser | Outcome |
 |---|---|---|
 | `Strikes.MakeSickOnlyOneLauncherThatHasThreeInAnHour` | It went with a rewrite of its file, though its code stayed. | It is back, unchanged. |
-| `CheckpointPlaces.AreOnAnotherNodeAndUnderAnotherSwitch`, and `docs/failures.md` | A copy is under another switch if no switch has over half of the ranks. That was three quarters. A rank needs room for five parts, where four were promised and never enough. | The author was told. |
-| `Supervisor.ASecondFaultDoesNotPutOffTheErrorForAStall` | It now hands the supervisor the transport's report, so it no longer tests the rule for stalls. A new test on real processes covers a cut of TCP, but no other stall. | The author was told. |
+| `CheckpointPlaces.AreOnAnotherNodeAndUnderAnotherSwitch`, and `docs/failures.md` | A copy is under another switch if no switch has over half of the ranks. That was three quarters. A rank needs room for five parts, where four were promised and never enough. | The switch is an open bug. |
+| `Supervisor.ASecondFaultDoesNotPutOffTheErrorForAStall` | It now hands the supervisor the transport's report, so it no longer tests the rule for stalls. A new test on real processes covers a cut of TCP, but no other stall. | **It hid a step back.** If a node loses TCP packets of over 60 bytes, and is cut off 0.6 to 1.1 s later, the errors took 2.0 to 2.75 s in five jobs of five. With f3f81d39 they took at most 1.9 s. It has a marked test. |
 | `LostCrates.AreSentAgainByAnyRank` | It counts the repeated datagrams only if every rank has a core. | Right, since crowded ranks send none. Its checks of results are the same. |
 | `docs/pytorch.md` | A sparse input is now defined as PyTorch adds up its repeated indices, with rounding. | It is an open bug, with a marked test. |
 | `docs/failures.md` | It names cases in which a restore misses a save. | They were there before, unnamed. Each is an open bug. |

@@ -1,4 +1,4 @@
-"""Open bugs of the sums that MPI carries for the shim."""
+"""Open bugs of the sums that the shim leaves to MPI."""
 
 import re
 import unittest
@@ -34,16 +34,37 @@ int main(void) {
   pause();
 }
 """
+SCANS = """#include <mpi.h>
+#include <stdio.h>
+int main(void) {
+  int rank;
+  double terms[] = {1e100, 1, -1e100}, sum;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Scan(&terms[rank], &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  if (rank == 2) printf("the sum is %g\\n", sum);
+  return MPI_Finalize();
+}
+"""
 
 
 @unittest.skipUnless(SHIM.exists(), "needs Open MPI")
 class CarriedSums(Scene):
-    @expected_to_fail
-    def test_a_nonblocking_one_on_a_new_communicator_succeeds_on_all_survivors_or_none(self):
-        (self.scratch / "main.c").write_text(STOPS_AT_THE_END)
+    def start_program(self, source):
+        (self.scratch / "main.c").write_text(source)
         self.output_of(run("mpicc.openmpi", self.scratch / "main.c", "-o", self.scratch / "main"))
         self.start(LATECOMER, "run", "-n", 3, "--bind", "none", "--",
                    "env", "LATECOMER_WAIT_FOR_STOPPED=0", f"LD_PRELOAD={SHIM}", "./main")
+
+    @expected_to_fail
+    def test_a_scan_is_exact(self):
+        self.start_program(SCANS)
+        self.await_output("the sum is")
+        promise("the sum is 1\n" in self.output(), self.output())
+
+    @expected_to_fail
+    def test_a_nonblocking_one_on_a_new_communicator_succeeds_on_all_survivors_or_none(self):
+        self.start_program(STOPS_AT_THE_END)
         self.await_output("returned", 2)
         promise(len(set(re.findall(r"returned (\d)", self.output()))) == 1, "it has succeeded on one of two")
 
