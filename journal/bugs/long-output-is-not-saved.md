@@ -13,10 +13,11 @@ If it cannot be written, it moves to the host's `TMPDIR`. A stopped launcher is 
 |---|---|
 | Save only once the last rank has ended | A rank that prints more than the pipes hold never ends, and all that it has printed dies with the host |
 | Save without a bound | A command that is stopped overnight could fill the job's disk. So running ranks wait beyond 256 MiB a stream. There is no bound once they have ended or been told to |
+| Only that bound | A tester (a model) of the fix stopped the command beside a disk with 8 MiB free, and the job's own results no longer fitted. So all hosts together now take an eighth of the free room, and then go on in their own folders |
 | Make the files at the start | Two files for each host in the working folder, left behind by every kill |
 
 **Tests.** Five in `launch.GivenUpBySsh`, from `keeps_more_than_the_pipes_hold` on. All failed before.
 
-**Cost.** After an outage, empty files stay in the working folder until the job ends. A daemon waits for that folder's file server while it saves.
+**Cost.** After an outage, empty files stay in the working folder until the job ends. A daemon waits for that folder's file server while it saves. What it saves counts towards the user's quota.
 
 **What is left.** A daemon that is killed before it has saved, and two full disks.

@@ -15,7 +15,6 @@ from programs import LATECOMER
 LINES = 300_000
 PRINTS = f"seq {LINES}; echo warned >&2"
 PRINTED = "".join(f"{number}\n" for number in range(1, LINES + 1))
-MOST_BYTES_OF_RUNNING_RANKS = 256 << 20
 AWAIT_GO = ": >up$RANK; until [ -e go ]; do sleep 0.05; done; "
 
 
@@ -69,15 +68,30 @@ class GivenUpBySsh(Scene, SshCluster):
         wait_until(self.saved_files, "a file")
         wait_until(lambda: self.read_saved(errors) == [PRINTED, "warned\n"], "the output", 20)
 
-    def test_beyond_a_limit_it_lets_ranks_wait_but_keeps_the_last_words_of_those_that_end(self):
-        floods = f"yes $(printf %01023d 0) | head -c {MOST_BYTES_OF_RUNNING_RANKS + (1 << 20)}"
-        job, _ = self.begin(AWAIT_GO + f"[ $RANK = 0 ] && exit 7; {floods}; echo last >&2", "--label", "none", "--grace", 1)
+    def begin_on_a_small_disk(self, size, own_folder, script):
+        """Cuts b off, and lets the ranks go on."""
+        for folder in ("small", "local"):
+            (self.scratch / folder).mkdir()
+        (self.scratch / "shell").write_text(
+            f"exec ssh $1 'mount -t tmpfs -o size={size} none {self.scratch}/small && TMPDIR={self.scratch}/{own_folder} exec sh'")
+        job = self.start_job("--hosts", "a,b", "--remote-shell", "sh ../shell", "--label", "none", "--grace", 1, "--", "sh", "-c",
+                             f"cd ..; {AWAIT_GO} [ $RANK = 0 ] && exit 7; {script}", cwd=self.scratch / "small")
+        self.await_ranks()
         self.cut_off("b")
         (self.scratch / "go").touch()
-        self.finish(job)
-        wait_until(lambda: sum(file.stat().st_size for file in self.saved_files()) >= MOST_BYTES_OF_RUNNING_RANKS, "the file")
+        return job
+
+    def test_beyond_its_share_of_the_disk_it_lets_ranks_wait_but_keeps_the_last_words_of_those_that_end(self):
+        self.finish(self.begin_on_a_small_disk("64m", "small", "yes $(printf %01023d 0) | head -c 50000000; echo last >&2"))
+        small = Path(f"/proc/{self.daemon_and_launcher_on('b')[0]}/root{self.scratch}/small")
+
+        def saved_bytes():
+            return sum(file.stat().st_size for file in small.glob("*.stdout"))
+
+        wait_until(lambda: saved_bytes() >= (64 << 20) // 33, "the file")
         os.kill(next(pid for pid, name in self.processes_on("b").items() if name == "head"), signal.SIGTERM)
-        wait_until(lambda: "last" in "".join(file.read_text() for file in self.scratch.glob("*.stderr")), "the last line")
+        wait_until(lambda: "last" in "".join(file.read_text() for file in small.glob("*.stderr")), "the last line")
+        self.assertLess(saved_bytes(), 4 << 20)
 
     def test_other_users_cannot_learn_the_names_and_a_file_stays_while_it_may_be_needed(self):
         job, daemon = self.begin(AWAIT_GO + "echo out; echo error >&2; until [ -e end ]; do sleep 0.05; done", "--label", "none")
@@ -95,15 +109,7 @@ class GivenUpBySsh(Scene, SshCluster):
         self.assertEqual(self.saved_files(), [])
 
     def test_output_moves_to_the_hosts_own_folder_if_the_disk_is_full(self):
-        for folder in ("small", "local"):
-            (self.scratch / folder).mkdir()
-        (self.scratch / "shell").write_text(
-            f"exec ssh $1 'mount -t tmpfs -o size=256k none {self.scratch}/small && TMPDIR={self.scratch}/local exec sh'")
-        job = self.start_job("--hosts", "a,b", "--remote-shell", "sh ../shell", "--label", "none", "--grace", 1, "--", "sh", "-c",
-                             f"cd ..; {AWAIT_GO} [ $RANK = 0 ] && exit 7; {PRINTS}", cwd=self.scratch / "small")
-        self.await_ranks()
-        self.cut_off("b")
-        (self.scratch / "go").touch()
+        job = self.begin_on_a_small_disk("256k", "local", PRINTS)
         name = re.search(rf"small/(\S+\.stdout) .* in its {self.scratch}/local, if", self.finish(job).stderr)[1]
         file = self.scratch / "local" / name
         wait_until(lambda: file.exists() and file.read_text() == PRINTED, "the output")

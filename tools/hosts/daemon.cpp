@@ -110,7 +110,7 @@ class Daemon {
     const bool may_be_last = is_ending_ || !launcher_.has_ranks_left();
     for (HeldOutput& output : outputs_) {
       if (is_for_good || now - heard_at_ >= kUnheardAfter) {
-        output.save(may_be_last ? UINT64_MAX : HeldOutput::kMostBytesOfRunningRanks,
+        output.save(may_be_last ? std::nullopt : std::optional(hosts_),
                     /*may_drop=*/is_for_good);
       }
     }
@@ -173,7 +173,9 @@ class Daemon {
     return fmt::format(
         "{} and {}{}", outputs_[STDOUT_FILENO].place_in(folders, ".stdout"),
         outputs_[STDERR_FILENO].place_in(folders, ".stderr"),
-        folders.size() > 1 ? fmt::format(" (or in its {}, if that disk is full)", folders[1]) : "");
+        folders.size() > 1
+            ? fmt::format(" (or in its {}, if that disk is short of room)", folders[1])
+            : "");
   }
 
   void handle(const Start& start) {
@@ -184,6 +186,7 @@ class Daemon {
     if (options.launcher != 0 && !may_be_recalled) port_ = Fd();
     hearsay_.stop_listening();
     has_launched_ = true;
+    hosts_ = options.launchers;
     finished_at_.reset();
     input_ends_at_ = kNever;
     std::array<Fd, 3> streams = launcher_.start(options);
@@ -258,6 +261,7 @@ class Daemon {
 
   LauncherProcess launcher_;
   bool has_launched_ = false;
+  uint32_t hosts_ = 1;
   bool is_ending_ = false;           // By a signal.
   bool kills_ranks_ = false;         // After a Goodbye.
   std::optional<int> status_;        // Of a launcher that has ended, until the head has been told.

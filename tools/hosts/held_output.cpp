@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/sendfile.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <utility>
@@ -13,6 +14,9 @@
 #include "hosts/channel.hpp"
 
 namespace lc::hosts {
+
+// A quota does not show as a lack of room.
+constexpr uint64_t kMostBytesOfRunningRanks = 256 * kMiB;
 
 HeldOutput::~HeldOutput() {
   if (file_ && file_bytes_ == 0) ::unlink(path_.c_str());
@@ -61,9 +65,11 @@ void HeldOutput::forget(uint64_t bytes) {
   confirmed_bytes_ = file_bytes_ = 0;
 }
 
-void HeldOutput::save(uint64_t most_bytes, bool may_drop) {
+void HeldOutput::save(std::optional<uint32_t> hosts, bool may_drop) {
   do {
-    if (file_bytes_ >= most_bytes) return;
+    if (hosts &&
+        (file_bytes_ >= kMostBytesOfRunningRanks || (has_its_share(*hosts) && !move_file())))
+      return;
     // A file that has missed something gets no more, so that it has no gap.
     if (has_dropped_ || !move_memory_to_file()) {
       if (!may_drop) return;
@@ -71,6 +77,13 @@ void HeldOutput::save(uint64_t most_bytes, bool may_drop) {
     }
     memory_ = read_some(pipe_.get()).value_or("");
   } while (!memory_.empty());
+}
+
+// Both streams of all hosts then have an eighth of what is free.
+bool HeldOutput::has_its_share(uint32_t hosts) const {
+  struct statvfs disk {};
+  return file_bytes_ > 0 && ::fstatvfs(file_.get(), &disk) == 0 &&
+         file_bytes_ >= disk.f_bavail * disk.f_frsize / (uint64_t{16} * hosts);
 }
 
 void HeldOutput::flush() {

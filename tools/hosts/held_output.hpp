@@ -20,9 +20,6 @@ namespace lc::hosts {
 
 class HeldOutput {
  public:
-  // For ranks that print on. Beyond this they wait, rather than fill the disk.
-  static constexpr uint64_t kMostBytesOfRunningRanks = 256 * kMiB;
-
   HeldOutput() = default;
   HeldOutput(const HeldOutput&) = delete;
   ~HeldOutput();
@@ -39,9 +36,10 @@ class HeldOutput {
   // Whether the head has taken all that there is so far, by the last `poll_bytes`.
   bool is_confirmed() const { return in_flight_bytes_ == 0; }
 
-  // Empties the pipe into the file, until that has `most_bytes`. What it cannot take waits, unless
-  // it `may_drop` it.
-  void save(uint64_t most_bytes, bool may_drop);
+  // Empties the pipe into the file. What that cannot take waits, unless it `may_drop` it. While
+  // ranks work on, their own files need the disk more. So if a number of `hosts` is given, it takes
+  // only its share of the room.
+  void save(std::optional<uint32_t> hosts, bool may_drop);
   // So that the file outlasts the host's power, and other machines can read it.
   void flush();
 
@@ -49,6 +47,7 @@ class HeldOutput {
   std::string oldest_bytes();
   bool move_memory_to_file();
   bool move_file();
+  bool has_its_share(uint32_t hosts) const;
   void forget(uint64_t bytes);
 
   // What is not confirmed is in these three, the oldest first.
