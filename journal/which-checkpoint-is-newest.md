@@ -65,12 +65,15 @@ An independent tester (a model) of the first version found those two as well, an
 - Replicas that all freed the world after one kill could never restore again. A survivor that has given a communicator up now doubts only once a peer has asked it about the shrunken one.
 - Helpers' stale copies on every machine held a spare up. The launcher had asked whether their holders would be parted. It now asks whether the absent could make the checkpoint whole at all.
 - A failed world that nobody shrank excused the strays of every other communicator. With the asking, that excuse could be deleted.
+- A replica that restored just after a kill raced the verdict on the world, and doubted in one run of twenty. The ranks now ask each other again until that has come.
+- A world from the caller's allgather kept no marks through a restart of all ranks.
 - A restore on one node struck its places off the save's mark, and went with that machine, so they were told that nothing was saved. Such a restore strikes nothing off, and a rejoin gives a mark to all who made it.
 
 ## What cannot be known
 
 - Ranks that are cut off from the rest cannot tell that from silence until their watchdog does. A restore on their split in that time may miss a save of the rest, if that has shrunk sooner. After a pause it cannot, since a resumed rank reads its alarms first.
 - Survivors that are cut off after the verdict, before anybody shrinks, are never asked. Their split's restore then misses what the rest save. To doubt unless they hear the rest was the first version, which failed replicas after a single kill. It would take a probe of the other survivors, whom nothing watches by then.
+- A split that was blamed, or has no verdict, never learns what the rest do. A save of its own could end its doubt, but would then hide any that the rest make later. A needless error was preferred to that.
 - Ranks that have shrunk a communicator with this one are taken not to shrink an older one without it as well. Otherwise every duplicate that a program gives up after a loss would be a doubt.
 - `lc_comm_create` tells no other rank. If all machines of such a communicator are replaced at once, before its ranks have saved or rejoined with others, its checkpoint leaves no trace. To doubt after every loss of two machines would fail all jobs for that one.
 

@@ -303,6 +303,11 @@ int stages_fd() {
   return stages_fd(static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX)));
 }
 
+bool has_stages_file() {
+  return is_a_stages_file(
+      parse_number<int>(environment_value(kStagesFdVariable).value_or("")).value_or(-1));
+}
+
 int stages_fd(int fd) {
   if (is_a_stages_file(fd)) return fd;
   throw Error(LC_ERR_STARTUP,

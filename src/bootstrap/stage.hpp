@@ -34,6 +34,7 @@ inline constexpr const char* kProgramMark = "latecomer-program";
 int stages_fd();
 // Returns `fd`, unless that is no longer the file.
 int stages_fd(int fd);
+bool has_stages_file();
 // For the launcher, each time that it starts a rank.
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.

@@ -210,6 +210,11 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
   };
   auto world = open_world(std::make_shared<Process>(config, settings, settings.startup_timeout,
                                                     /*rejoins=*/false, stage, connect));
+  if (bootstrap::is_restartable() && bootstrap::has_stages_file()) {
+    // The launcher does not number the worlds that come of the caller's allgather.
+    static std::atomic<uint16_t> number = 0;
+    world->process()->generation().checkpoints->outlast_restarts({stage.name, --number});
+  }
   pass_first_barrier(*world);
   return world;
 }

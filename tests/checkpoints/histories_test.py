@@ -5,6 +5,7 @@ LC_TEST_SEEDS=FIRST:LAST plays other random histories than CI's.
 
 from __future__ import annotations
 
+import itertools
 import os
 import random
 import signal
@@ -145,6 +146,27 @@ class Histories(Puppets):
         self.rejoin(killed=ALL)
         self.assertEqual([self.restore(ALL), self.restore(ALL)], [(LOST, 0)] * 2)
 
+    def test_so_do_those_of_a_world_from_the_callers_allgather(self) -> None:
+        self.start(4, machines=False)
+        self.do(ALL, "init")
+        self.do(ALL, "save part 1")
+        self.rejoin(killed=ALL)
+        self.do(ALL, "init")
+        self.do(ALL, "restore part", LOST)
+        self.do(ALL, "restore world")
+
+    def test_a_split_waits_for_the_verdict_on_the_world_before_it_doubts(self) -> None:
+        self.start(8, machines=False)
+        self.split(self.everyone, [0, 1])
+        self.do([0, 1], "save part 1")
+        self.signal(range(2, 7), signal.SIGSTOP)  # There is no quorum meanwhile.
+        self.tell([7], "abort world")
+        time.sleep(0.05)
+        self.tell([0, 1], "restore part")
+        time.sleep(0.1)
+        self.signal(range(2, 7), signal.SIGCONT)
+        self.hear([0, 1])
+
     def test_restores_in_doubt_change_nothing(self) -> None:
         self.start(4, machines=False)
         self.do(ALL, "save world 1")
@@ -231,6 +253,32 @@ class HistoryOpenBugs(Puppets):
         while self.do(rest, "save world 2", None)[0].status != "LC_OK":
             self.do(rest, "shrink")
         promise(self.restore(pair, "part")[0] == LOST, "step 1 was restored after step 2 had been confirmed")
+
+    @expected_to_fail
+    def test_the_loss_of_a_created_communicator_is_reported(self) -> None:
+        self.start(4, machines=True)
+        self.do(ALL, "save world 1")
+        self.do(ALL, "create")
+        self.do(ODD, "save part 2")
+        self.rejoin(replaced=ODD)
+        promise(self.restore(ALL)[0] == LOST, "step 1 was restored after step 2 had been confirmed")
+
+    @expected_to_fail
+    def test_many_splits_raise_no_needless_doubt(self) -> None:
+        self.start(7, machines=True)
+        for pair in list(itertools.combinations(self.everyone, 2))[:17]:
+            self.split(self.everyone, list(pair))
+        self.do(self.everyone, "save world 1")
+        self.rejoin(replaced=[4, 6])
+        promise(self.restore(self.everyone)[0] == "LC_OK", "the checkpoint is whole, but was doubted")
+
+    @expected_to_fail
+    def test_a_replica_that_was_blamed_restores_what_it_has_saved_since(self) -> None:
+        self.start(4, machines=False)
+        self.split(ALL, EVEN, ODD)
+        self.leave_out(ALL, *ODD)
+        self.do(ODD, "save part 1")
+        promise(self.restore(ODD, "part")[0] == "LC_OK", "its own newest checkpoint was doubted")
 
 
 class RandomHistories(Puppets):

@@ -25,11 +25,11 @@ TEST(CheckpointPlaces, AreOnAnotherNodeAndUnderAnotherSwitch) {
       ++under_leaf[(of_node[layout.node_of(rank)] = of_label[labels[rank]]).leaf];
 
     const std::vector<Rank> keepers = place_copies(layout, of_node);
-    const bool has_room = 2 * std::ranges::max(under_leaf) <= labels.size();
     for (Rank rank = 0; rank < labels.size(); ++rank) {
       const uint32_t there = labels[keepers[rank]];
       ASSERT_NE(keepers[rank], rank);
       ASSERT_TRUE(layout.node_count() == 1 || there != labels[rank]);
+      const bool has_room = 2 * under_leaf[of_label[labels[rank]].leaf] <= labels.size();
       ASSERT_TRUE(!has_room || of_label[there] != of_label[labels[rank]]);
     }
   }

@@ -43,6 +43,31 @@ lc_status rejoin() {
   return LC_OK;
 }
 
+int gather_on(const void* mine, void* all, size_t bytes, void* comm) {
+  return lc_allgather(static_cast<lc_comm*>(comm), mine, all, bytes, LC_BYTE);
+}
+
+// Makes a second world, by the caller's allgather.
+lc_status init_again(lc_comm** second) {
+  lc_config config = LC_CONFIG_INIT;
+  config.allgather = gather_on;
+  config.allgather_context = world;
+  config.rank = lc_comm_rank(world);
+  config.size = lc_comm_size(world);
+  return lc_init(&config, second);
+}
+
+// Of ranks 1 and 3, who meet through a second world, so that the first sees no split.
+lc_status create() {
+  const std::array ranks{1, 3};
+  lc_comm* second = nullptr;
+  lc_comm* pair = nullptr;
+  lc_status status = init_again(&second);
+  if (status == LC_OK) status = lc_comm_split(second, lc_comm_rank(world) % 2 - 1, 0, &pair);
+  if (pair == nullptr) return status;
+  return lc_comm_create(world, ranks.data(), ranks.size(), gather_on, pair, &part);
+}
+
 // How many saved it, and then each part's rank, step and owner.
 std::string restored(lc_comm* comm) {
   lc_checkpoint got;
@@ -66,6 +91,8 @@ std::string obey(const char* line, int job_rank) {
   const std::array saved{number, job_rank};
   lc_status status = LC_ERR_ARGUMENT;
   if (verb == "split") status = lc_comm_split(world, number, 0, &part);
+  if (verb == "init") status = init_again(&part);
+  if (verb == "create") status = create();
   if (verb == "save") status = lc_save(comm, &saved, sizeof saved);
   if (verb == "isave") status = lc_isave(comm, &saved, sizeof saved, &open_save);
   if (verb == "barrier") status = lc_barrier(comm);

@@ -4,6 +4,7 @@
 
 #include "runtime/checkpoints/calls.hpp"
 
+#include "base/clock.hpp"
 #include "base/codec.hpp"
 #include "base/small_limits.hpp"
 #include "bootstrap/rejoin_request.hpp"
@@ -99,11 +100,12 @@ class CheckpointCall : public Stages {
   };
 
   struct Inventory {
+    bool asks_again = false;  // A verdict is due that may clear the strays. It is the first byte.
     bool has_strays = false;
     Bytes marks;  // Most ranks have the same, which are then read once.
     std::vector<HeldPart> parts;
 
-    auto fields() { return std::tie(has_strays, marks, parts); }
+    auto fields() { return std::tie(asks_again, has_strays, marks, parts); }
   };
 
   // Of the part of a route, from or to this rank.
@@ -114,7 +116,8 @@ class CheckpointCall : public Stages {
 
   // A call is a barrier by default.
   bool take_next_step(Request& request) {
-    if (heads_.empty()) {
+    if (heads_.empty() || (moved_bytes_ == 0 && some_rank_asks_again())) {
+      inventories_.clear();
       gather_heads(request);
     } else if (purpose_ == Purpose::kRestore && inventories_.empty()) {
       gather_inventories(request);
@@ -144,7 +147,8 @@ class CheckpointCall : public Stages {
     Head own{numbers.latest, numbers.fewest_nodes, own_.label.bytes};
     if (purpose_ == Purpose::kRestore) {
       Stock stock = store_->stock();
-      inventory_ = {false, to_bytes(Marks{std::move(stock.marks.all)}), std::move(stock.parts)};
+      inventory_ = {false, false, to_bytes(Marks{std::move(stock.marks.all)}),
+                    std::move(stock.parts)};
       own.bytes = to_bytes(inventory_).size();
     }
     gather<Head>(request, {&own, 1}, heads_);
@@ -153,14 +157,25 @@ class CheckpointCall : public Stages {
   // The first stage has been committed, so a rank that was paused has read its alarms.
   void gather_inventories(Request& request) {
     Process& process = *comm_.process();
-    for (const auto& [ranks, given_up] : process.strays().beside(RankSet::of(group_.members))) {
-      inventory_.has_strays |= could_save_after_a_shrink(ranks, process.roster().node_of,
-                                                         bootstrap::takes_replacements()) &&
-                               (!given_up || process.watchdog().was_missed_after(*given_up));
+    for (const Strays::Group& strays : process.strays().beside(RankSet::of(group_.members))) {
+      if (!could_save_after_a_shrink(strays.ranks, process.roster().node_of,
+                                     bootstrap::takes_replacements()) ||
+          (strays.given_up && !process.watchdog().was_missed_after(*strays.given_up)))
+        continue;
+      inventory_.has_strays = true;
+      inventory_.asks_again |=
+          strays.awaits_its_outcome && monotonic_now() < began_at_ + process.settings().timeout;
     }
     Bytes own = to_bytes(std::move(inventory_));
     own.resize(std::ranges::max(heads_, {}, &Head::bytes).bytes);
     gather<std::byte>(request, own, inventories_);
+  }
+
+  bool some_rank_asks_again() const {
+    for (size_t at = 0; at < inventories_.size(); at += inventories_.size() / heads_.size()) {
+      if (inventories_[at] != std::byte{0}) return true;
+    }
+    return false;
   }
 
   Census take_census() const {
@@ -256,6 +271,7 @@ class CheckpointCall : public Stages {
   const std::shared_ptr<Store> store_;
   const Request& request_;
   const bool outlasts_a_loss_;
+  const Time began_at_ = monotonic_now();
 
   Copy own_;
   std::vector<Head> heads_;

@@ -40,10 +40,11 @@ std::vector<Strays::Group> Strays::beside(const RankSet& restorers) {
   const std::lock_guard lock(mutex_);
   std::vector<Group> groups;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    const bool awaits_its_outcome = entry->monitor != nullptr && !entry->monitor->outcome();
     update(entry);
     // A survivor among the restorers knows better than a rank that was blamed.
     if (!entry->strays || (entry->blames_this_rank && entry->strays->meets(restorers))) continue;
-    groups.push_back({*entry->strays, entry->given_up});
+    groups.push_back({*entry->strays, entry->given_up, awaits_its_outcome});
     groups.back().ranks.remove(restorers);
   }
   return groups;

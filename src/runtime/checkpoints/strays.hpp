@@ -25,6 +25,7 @@ class Strays {
     RankSet ranks;
     // Set if this rank is or was free to go on with them. They would then have asked for it.
     std::optional<CommId> given_up;
+    bool awaits_its_outcome;
   };
   // For each failed communicator, the ranks that may have gone on with it, unknown to `restorers`.
   std::vector<Group> beside(const RankSet& restorers);
