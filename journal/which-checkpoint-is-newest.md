@@ -55,7 +55,7 @@ Seeds 100 to 131 had 60 moves each, with up to all ranks lost at once, and half 
 | The new one | 846 | 0 | 10 |
 
 Two things made the last difference. A rank that was blamed no longer doubts if a survivor restores with it. And a rejoin asks whether a split lay wholly on the replaced machines, where it had asked only whether one was so small.
-With the first version, a second reading found a wrong restore that no seed had: any healthy communicator excused its ranks from being strays, so the rows of a grid hid from a column that the world had gone on. Only a younger shrink does so now.
+With the first version, a second reading found a wrong restore that no seed had: any healthy communicator excused its ranks from being strays, so the rows of a grid hid from a column that the world had gone on. Only a shrink does so now.
 
 The tester's own load, with pauses, cuts and losses of power at random times, passed 12 seeds of 30 s: 10,600 saves and 800 restores.
 
@@ -74,7 +74,7 @@ An independent tester (a model) of the first version found those two as well, an
 - Ranks that are cut off from the rest cannot tell that from silence until their watchdog does. A restore on their split in that time may miss a save of the rest, if that has shrunk sooner. After a pause it cannot, since a resumed rank reads its alarms first.
 - Survivors that are cut off after the verdict, before anybody shrinks, are never asked. Their split's restore then misses what the rest save. To doubt unless they hear the rest was the first version, which failed replicas after a single kill. It would take a probe of the other survivors, whom nothing watches by then.
 - A split that was blamed, or has no verdict, never learns what the rest do. A save of its own could end its doubt, but would then hide any that the rest make later. A needless error was preferred to that.
-- Ranks that have shrunk a communicator with this one are taken not to shrink an older one without it as well. Otherwise every duplicate that a program gives up after a loss would be a doubt.
+- A shrink speaks for the communicators within its own. Its survivors are taken not to shrink one that had failed by then without this rank, and the ranks that it leaves out not to shrink any. They could, but otherwise every row that loses its quorum would fail all restores on the shrunken world, as a tester showed.
 - `lc_comm_create` tells no other rank. If all machines of such a communicator are replaced at once, before its ranks have saved or rejoined with others, its checkpoint leaves no trace. To doubt after every loss of two machines would fail all jobs for that one.
 
 ## Cost

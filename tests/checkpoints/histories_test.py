@@ -95,6 +95,28 @@ class Histories(Puppets):
         self.do(self.leave_out(workers, 2, 4), "save world 2")
         self.assertEqual(self.restore([2, 4], "part"), (LOST, 1))
 
+    def test_nor_does_one_that_was_shrunk_before(self) -> None:
+        self.start(6, machines=False)
+        workers = [1, 2, 3, 4, 5]
+        self.split(self.everyone, workers)
+        self.leave_out(self.everyone, 0)
+        self.do(workers, "swap")
+        self.split(workers, [2, 4])
+        self.do([2, 4], "save part 1")
+        self.do(self.leave_out(workers, 2, 4), "save world 2")
+        self.assertEqual(self.restore([2, 4], "part"), (LOST, 1))
+
+    def test_a_row_without_a_quorum_raises_no_doubt_on_the_shrunken_world(self) -> None:
+        self.start(6, machines=False)
+        self.split(self.everyone, [3, 4, 5])
+        self.do(self.everyone, "save world 1")
+        self.signal([3, 5], signal.SIGSTOP)
+        self.do([4], "fail part", "LC_ERR_FAILED")
+        rest = [0, 1, 2, 4]
+        while self.do(rest, "barrier world", None)[0].status != "LC_OK":
+            self.do(rest, "shrink")
+        self.assertEqual(self.restore(rest), ("LC_OK", 1))
+
     def test_a_split_with_a_survivor_gets_the_newest(self) -> None:
         self.start(4, machines=False)
         self.split(ALL, [0, 1])

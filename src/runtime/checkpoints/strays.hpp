@@ -11,7 +11,8 @@
 
 namespace lc::runtime {
 class FailureMonitor;
-}
+struct Group;
+}  // namespace lc::runtime
 
 namespace lc::runtime::checkpoints {
 
@@ -36,16 +37,16 @@ class Strays {
     std::optional<RankSet> strays;  // From the failure on. They only ever become fewer.
     bool blames_this_rank = false;
     std::optional<CommId> given_up;
+    std::set<JobRank> left_out;  // By shrinks of larger communicators before the failure.
 
     bool has_failed() const;
+    void update();
   };
-  using Entries = std::list<Entry>;
 
-  void excuse_members(Entries::iterator successor);
-  void update(Entries::iterator entry);
+  void note_shrink(const runtime::Group& successor);
 
   std::mutex mutex_;
-  Entries entries_;  // The oldest first.
+  std::list<Entry> entries_;
 };
 
 }  // namespace lc::runtime::checkpoints
