@@ -8,6 +8,7 @@ from __future__ import annotations
 import itertools
 import os
 import random
+import select
 import signal
 import time
 import unittest
@@ -103,8 +104,9 @@ class Histories(Puppets):
         self.do(workers, "swap")
         self.split(workers, [2, 4])
         self.do([2, 4], "save part 1")
-        self.do(self.leave_out(workers, 2, 4), "save world 2")
-        self.assertEqual(self.restore([2, 4], "part"), (LOST, 1))
+        self.split(workers, [2])
+        self.do(self.leave_out(workers, 2), "save world 2")
+        self.assertEqual(self.restore([2], "part"), (LOST, 1))
 
     def test_a_row_without_a_quorum_raises_no_doubt_on_the_shrunken_world(self) -> None:
         self.start(6, machines=False)
@@ -229,13 +231,6 @@ class HistoriesOfMachines(Puppets):
         self.do(ALL, "save world 3")
         self.assertEqual(self.restore(ALL), ("LC_OK", 3))
 
-    def lose_touch_with(self, rank: int) -> object:
-        """A spare waits for its place, and the others rejoin."""
-        cut = self.lab.cut([rank], [other for other in range(len(self.lab.nodes)) if other != rank])
-        self.launch(len(self.everyone), rank, "--replacement")
-        self.begin_rejoin([other for other in self.everyone if other != rank], "fail")
-        return cut
-
     def test_a_silent_machine_keeps_its_place_while_it_has_a_splits_last_copy(self) -> None:
         self.start(4, machines=True)
         self.split(ALL, [0, 1], [2, 3])
@@ -284,6 +279,23 @@ class HistoryOpenBugs(Puppets):
         self.do(ODD, "save part 2")
         self.rejoin(replaced=ODD)
         promise(self.restore(ALL)[0] == LOST, "step 1 was restored after step 2 had been confirmed")
+
+    @expected_to_fail
+    def test_a_restart_with_other_arguments_reports_the_loss(self) -> None:
+        self.wrapper = ("sh", "-c", 'exec "$0" "$1" $LATECOMER_RESTART_COUNT')
+        self.start(2, machines=False)
+        self.do([0, 1], "save world 1")
+        self.rejoin(killed=[0, 1])
+        promise(self.restore([0, 1])[0] == LOST, "it was told that nothing had been saved")
+
+    @expected_to_fail
+    def test_stale_copies_of_many_helpers_hold_up_no_spare(self) -> None:
+        self.start(5, machines=True)
+        self.do(self.everyone, "save world 1")
+        self.split(self.everyone, [0, 1])
+        self.do([0, 1], "save part 2")
+        self.lose_touch_with(3)
+        promise(select.select([self.listener], [], [], 2 * AWAY_S)[0], "the spare is still waiting")
 
     @expected_to_fail
     def test_many_splits_raise_no_needless_doubt(self) -> None:

@@ -31,6 +31,8 @@ class Answer:
 
 
 class Puppets(ProgramTest):
+    wrapper: tuple[str, ...] = ()
+
     def start(self, ranks: int, machines: bool) -> None:
         """With `machines`, each rank has a launcher and a network namespace of its own."""
         if machines and (obstacle := netlab.why_unavailable()):
@@ -53,7 +55,7 @@ class Puppets(ProgramTest):
         place = (["-n", 1, "--node", node, "--nodes", size, "--rendezvous", f"{self.lab.nodes[0].address}:29500"]
                  if self.lab else ["-n", size, "--emulate-nodes", size])
         command = [LATECOMER, "run", *place, "--bind", "none", "--max-restarts", 1000, *options, "--",
-                   BIN.parent / "tests/checkpoint_puppet", self.folder / "socket"]
+                   *self.wrapper, BIN.parent / "tests/checkpoint_puppet", self.folder / "socket"]
         launcher = self.enterContext(subprocess.Popen(
             list(map(str, self.lab.nodes[machine].command(*command) if self.lab else command)),
             env=self.environment, stdin=subprocess.DEVNULL, stdout=self.output, stderr=self.output))
@@ -138,6 +140,13 @@ class Puppets(ProgramTest):
         self.begin_rejoin(living)
         self.hear(living)
         self.greet([*killed, *replaced])
+
+    def lose_touch_with(self, rank: int) -> object:
+        """A spare waits for its place, and the others rejoin."""
+        cut = self.lab.cut([rank], [other for other in range(len(self.lab.nodes)) if other != rank])
+        self.launch(len(self.everyone), rank, "--replacement")
+        self.begin_rejoin([other for other in self.everyone if other != rank], "fail")
+        return cut
 
     def begin_rejoin(self, ranks: list[int], call: str = "abort") -> None:
         self.tell(ranks, f"{call} world")
