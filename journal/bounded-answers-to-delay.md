@@ -62,3 +62,7 @@ The hosts' stalls differ from run to run by more than most rows do. But on one m
 
 Of 15 jobs with a pause, 11 took one shrink and lost no healthy rank. At most ten ranks were late in any of those, where f3f81d39's one run had 1,465, and then lost nearly the whole job.
 Three of the other four are named above. The fourth had no verdict: the trouble was dated 0.4 s before the fault, probably from a starved watchdog's silence. Ranks of two saturated machines then missed the late verdict, and five more shrinks cost 55 healthy ranks. That did not come again while we traced it.
+
+## The second question, written before the run
+
+The pings' slowing, the last form of the appeals, and the watchdog's new priority came after those machines were given back. With them, does a first job hold on 256 machines that are all fresh? Does the all-to-all end? Does a pause cost one shrink?
