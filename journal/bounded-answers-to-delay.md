@@ -66,3 +66,14 @@ Three of the other four are named above. The fourth had no verdict: the trouble 
 ## The second question, written before the run
 
 The pings' slowing, the last form of the appeals, and the watchdog's new priority came after those machines were given back. With them, does a first job hold on 256 machines that are all fresh? Does the all-to-all end? Does a pause cost one shrink?
+
+## The second answer, at dcfad1bd
+
+- **Five jobs of the step lost no rank,** the first of them on 256 fresh machines. They made 0 to 8 surveys each. A job's first long sum took 2.3 to 4.9 s, and later ones 0.4 to 1.3.
+- **The all-to-all still had not ended after 65 s,** with 2,700 surveys. All came from a connection that had only just been found silent: its outage is dated back by that silence, so the new dial seemed to have gone unanswered for long.
+  With the time counted from the dial, it made 5 surveys and **succeeded, in 50 s** (one run). Most machines were idle for seven tenths of that, beside a few that were saturated. We have not traced what those do.
+- **Two of three pauses cost one shrink,** with 99% of the errors by 1.71 s and none late. In the third job a host took 60 to 84% of a machine's core for 2 s, just before the pause, and nothing reached that machine for 1.4 s. The job had no verdict in time, and lost that machine too.
+
+On the first machines, with [parcels by relays](parcels-by-relays.md), a halo of 26 short blocks took 0.20 to 0.55 s, a gather of 64 bytes 0.07 to 0.25, a scatter 0.07 to 0.20, a save of 64 KiB 0.7 to 1.5, and its restore 1.4. That is one job of each, on 8,192 ranks.
+
+**Not run on machines:** cuts, rejoins, the MD example, and Open MPI beside any of this. The two clusters cost 208 core-hours, with the refused request.

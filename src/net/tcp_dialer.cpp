@@ -97,7 +97,7 @@ bool TcpDialer::may_be_cut(JobRank peer) const {
   return std::ranges::any_of(kReliableLanes, [&](Lane lane) {
     const auto entry = outages_.find(ChannelId{peer, lane}.packed());
     return entry != outages_.end() && entry->second.may_be_cut() &&
-           entry->second.checked_at - entry->second.began_at >= scaled(2 * kRetryPeriod);
+           entry->second.checked_at - entry->second.noticed_at >= scaled(2 * kRetryPeriod);
   });
 }
 
@@ -125,6 +125,7 @@ TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause ca
   return outages_[channel.packed()] = {.cause = std::move(cause),
                                        .checked_at = now,
                                        .began_at = began_at,
+                                       .noticed_at = now,
                                        .dial_at = dial_at,
                                        .dialed_at = now,
                                        .ping_at = help_at,

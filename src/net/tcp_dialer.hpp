@@ -94,6 +94,7 @@ class TcpDialer final : TcpConnector::Client {
     bool relayed = false;  // A connection through a relay works.
     Time checked_at{};
     Time began_at{};
+    Time noticed_at{};   // Only from here on has it been dialed.
     Duration lasted{0};  // While this process ran, and the peer's machine held no dial.
 
     Time dial_at{};  // The earliest time for the next direct dial.
