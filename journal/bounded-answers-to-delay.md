@@ -76,4 +76,4 @@ The pings' slowing, the last form of the appeals, and the watchdog's new priorit
 
 On the first machines, with [parcels by relays](parcels-by-relays.md), a halo of 26 short blocks took 0.20 to 0.55 s, a gather of 64 bytes 0.07 to 0.25, a scatter 0.07 to 0.20, a save of 64 KiB 0.7 to 1.5, and its restore 1.4. That is one job of each, on 8,192 ranks.
 
-**Not run on machines:** cuts, rejoins, the MD example, and Open MPI beside any of this. The two clusters cost 208 core-hours, with the refused request.
+**Not run on machines:** cuts, rejoins, the MD example, and Open MPI beside any of this. The two clusters cost 209 core-hours. The dialer changed once more afterwards, for [three regressions](bugs/dead-link-evicts-a-machine.md#three-regressions-of-that-fix), and that has not run on machines.

@@ -6,6 +6,18 @@
 
 **Causes.** A relay served only a target to which it was connected, and a rank that is not its node's first made such connections only when its own data stalled. And the four relays that were tried could all be on the target's own machine.
 
-**Fix.** There is one relay for each third node, and it connects to any rank. A rank that knows no third node takes those nodes' first ranks after 0.4 s. With `LATECOMER_PATH_SETUP`, only paths that are in use serve.
+**Fix.** There is one relay for each third node, and it connects to any rank. A rank that knows no third node takes those nodes' first ranks after 0.4 s.
 
 **Test.** `faults.data_goes_round_a_dead_link_to_a_late_rank_that_is_not_first`, which failed before.
+
+## Three regressions of that fix
+
+An independent tester (a model) of the late fixes found three ways in which one dead link now evicted a machine, where f3f81d39 had gone round it.
+
+| Trigger | Cause | Now |
+|---|---|---|
+| The third node had lost its first rank | The relays were each node's lowest rank in the job | They are the first ranks of a communicator in use |
+| The link died after the peer's machine had taken a dial, or passed only the shortest packets | That machine counted as within reach for good | It gets relays once its process has answered no ping for 0.4 s |
+| `LATECOMER_PATH_SETUP` was set | No relay was taken without a connection to it | One is, after that time |
+
+Each has a test in `tests/faults/detection/delays_test.py` that failed before.

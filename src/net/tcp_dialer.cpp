@@ -201,7 +201,10 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
     report_loss(channel, outage, outage.failure.empty() ? "nothing gets through" : outage.failure,
                 running ? Culprit::kPeersNode : Culprit::kPeer);
   }
-  if (!outage.may_be_cut()) return next;
+  // The link may have died since the dial was taken.
+  const bool is_heard =
+      now < std::max(outage.ponged_at, outage.noticed_at) + scaled(kDirectDialsFirst);
+  if (!outage.may_be_cut() && is_heard) return next;
   if (now >= outage.relay_at) dial_through_relay(channel, outage, now);
   return std::min(next, outage.relay_at);
 }
@@ -239,7 +242,7 @@ void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
 void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) {
   outage.relay_at = now + doubled(kRetryPeriod, outage.relay_dials / kRelays, 32 * kRetryPeriod);
   const std::vector<JobRank> relays =
-      relays_to(channel.peer, now - outage.began_at >= scaled(kDirectDialsFirst));
+      relays_to(channel.peer, now - outage.began_at >= scaled(kDirectDialsFirst) + path_setup_);
   if (relays.empty()) return;
   const Route route{channel,
                     relays[outage.relay_dials++ % std::min<size_t>(kRelays, relays.size())]};
@@ -257,9 +260,8 @@ std::vector<JobRank> TcpDialer::relays_to(JobRank peer, bool may_be_strangers) c
       by_distance.try_emplace({std::max(node, target) - std::min(node, target), node}, relay);
   };
   std::ranges::for_each(healthy_peers(), add);
-  if (by_distance.empty() && may_be_strangers && opens_paths_freely()) {
-    for (JobRank rank = 0; rank < node_of_.size(); ++rank) add(rank);
-  }
+  if (by_distance.empty() && may_be_strangers && nodes_.first_ranks)
+    std::ranges::for_each(nodes_.first_ranks(peer), add);
   const auto relays = std::views::values(by_distance);
   return {relays.begin(), relays.end()};
 }
@@ -316,7 +318,9 @@ void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   Duration limit = std::max(longest - kUsualSilence, kUsualSilence);
   if (outage.cause.why.empty()) limit += time_to_open(outage);
   if (!outage.relay_reached) limit += scaled(3 * kRetryPeriod);
-  if (now - outage.began_at < limit || !outage.test.is_tcp_blocked()) return;
+  // A second fault may end the test, and must not put off the error for the first.
+  const bool is_cut_short = outage.test.doubts_tcp() && now - outage.ponged_at >= timeout_ / 3;
+  if (now - outage.began_at < limit || !(outage.test.is_tcp_blocked() || is_cut_short)) return;
   const std::string why =
       outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;
   report_loss(channel, outage, why, cut_off_node(channel.peer, outage));
@@ -389,7 +393,8 @@ void TcpDialer::on_relay_reached(ChannelId channel) {
 
 void TcpDialer::on_relay_request(JobRank target, Fd caller) {
   const auto is_beside_target = [&](JobRank peer) { return node_of(peer) == node_of(target); };
-  const bool may_open = opens_paths_freely() && target < node_of_.size();
+  // An untried path can be slow to open, and where that is so, opening many more does harm.
+  const bool may_open = path_setup_ == Duration(0) && target < nodes_.node_of.size();
   if (!may_open && std::ranges::none_of(healthy_peers(), is_beside_target)) return;
   if (Fd onward = connector_.connect(target, rail_for({target, Lane::kControl})).socket)
     relay_.open(std::move(caller), std::move(onward));

@@ -73,8 +73,8 @@ class TcpDialer final : TcpConnector::Client {
   void give_up(JobRank peer, bool for_good);
   void restart_outages(const std::function<bool(JobRank)>& of_peer, Time now);
   bool may_be_cut(JobRank peer) const;
-  // It must outlive the dialer. Without it, each process counts as a node.
-  void know_nodes(std::span<const uint32_t> node_of) { node_of_ = node_of; }
+  // Without this, each process counts as a node.
+  void know_nodes(const Transport::Nodes& nodes) { nodes_ = nodes; }
   void leave_time_for_verdicts(Duration time) { time_for_verdicts_ = time; }
 
   // Readable when `advance` has work.
@@ -132,9 +132,9 @@ class TcpDialer final : TcpConnector::Client {
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
   std::vector<JobRank> relays_to(JobRank peer, bool may_be_strangers) const;
   std::vector<JobRank> healthy_peers() const;
-  // An untried path can be slow to open, and where that is so, opening many more does harm.
-  bool opens_paths_freely() const { return path_setup_ == Duration(0); }
-  uint32_t node_of(JobRank rank) const { return rank < node_of_.size() ? node_of_[rank] : rank; }
+  uint32_t node_of(JobRank rank) const {
+    return rank < nodes_.node_of.size() ? nodes_.node_of[rank] : rank;
+  }
   void handle_refusal(ChannelId channel, Outage& outage, Time now);
   void judge(ChannelId channel, const Outage& outage, Time now);
   Duration time_to_open(const Outage& outage) const;
@@ -153,7 +153,7 @@ class TcpDialer final : TcpConnector::Client {
   TcpRelay relay_;
   Transport::Directory directory_;
   JobRank self_ = 0;
-  std::span<const uint32_t> node_of_;
+  Transport::Nodes nodes_;
 
   std::unordered_map<uint64_t, Outage> outages_;  // By packed channel.
   Time due_ = kNever;

@@ -31,7 +31,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
     dialer_.restart_outages(is_forgiven, monotonic_now());
   }
-  void know_nodes(std::span<const uint32_t> node_of) override { dialer_.know_nodes(node_of); }
+  void know_nodes(const Nodes& nodes) override { dialer_.know_nodes(nodes); }
   bool may_be_cut(JobRank peer) const override { return dialer_.may_be_cut(peer); }
   void leave_time_for_verdicts(Duration time) override { dialer_.leave_time_for_verdicts(time); }
   void request_acknowledgements() override;

@@ -155,8 +155,13 @@ class Transport {
   virtual void forgive(const std::function<bool(JobRank)>& /*is_forgiven*/) {}
   // Whether a stall towards that peer may be the path's fault. Otherwise the peer is just busy.
   virtual bool may_be_cut(JobRank /*peer*/) const { return true; }
-  // Each process's node, numbered from zero, so that data can go round a dead link through a third.
-  virtual void know_nodes(std::span<const uint32_t> /*node_of*/) {}
+  // So that data can go round a dead link, through a third node.
+  struct Nodes {
+    std::span<const uint32_t> node_of;  // By process.
+    // A living process on each node that works with that peer.
+    std::function<std::vector<JobRank>(JobRank peer)> first_ranks;
+  };
+  virtual void know_nodes(const Nodes& /*nodes*/) {}
   // A cut is to be reported this much sooner, because its verdicts will take that much longer.
   virtual void leave_time_for_verdicts(Duration /*time*/) {}
   // Has the peers acknowledge at once what was sent so far, so that its bodies are soon dropped.

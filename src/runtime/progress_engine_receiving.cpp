@@ -165,6 +165,14 @@ void ProgressEngine::on_cut_off(JobRank peer, const std::string& reason, Culprit
   if (group_in_use_with(peer) != nullptr) deps_.watchdog.report_lost(peer, reason, node);
 }
 
+std::vector<JobRank> ProgressEngine::first_ranks_with(JobRank peer) const {
+  std::vector<JobRank> ranks;
+  const Group* group = group_in_use_with(peer);
+  for (NodeId node = 0; group != nullptr && node < group->layout().node_count(); ++node)
+    ranks.push_back(group->engine_of(node));
+  return ranks;
+}
+
 const Group* ProgressEngine::group_in_use_with(JobRank peer) const {
   const Group* largest = nullptr;
   for (const auto& [id, served] : groups_) {

@@ -39,7 +39,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
     tcp().forgive(is_forgiven);
   }
-  void know_nodes(std::span<const uint32_t> node_of) override { tcp().know_nodes(node_of); }
+  void know_nodes(const Nodes& nodes) override { tcp().know_nodes(nodes); }
   void leave_time_for_verdicts(Duration time) override { tcp().leave_time_for_verdicts(time); }
   void request_acknowledgements() override;
   bool drained() override;

@@ -86,7 +86,6 @@ class Losses(unittest.TestCase):
         job.network.cut_off([3])
         job.promise_errors([6], killed_at)
 
-    @expected_to_fail
     def test_a_cut_does_not_put_off_the_error_for_data_that_was_stuck(self):
         job = self.enterContext(Job([1] * 4, summing(4096)))
         job.warm_up(0.5)

@@ -1,5 +1,6 @@
 """What ranks do about data that is held up: they dial little, go round a dead link, and still keep the 2 s."""
 
+import contextlib
 import ctypes
 import os
 import unittest
@@ -8,7 +9,7 @@ from socket import IPPROTO_TCP
 from time import monotonic, sleep
 
 from open_bugs import promise
-from rank import LC_FLOAT64, lc, summing
+from rank import LC_FLOAT64, Block, lc, summing
 from wired_job import Job, wait_until
 
 BLOCK_BYTES = 1 << 17
@@ -17,7 +18,10 @@ EACH_RANK_SENDS_ITS_OWN = {"DISABLE": "merged-messages"}
 
 
 def machines_connected_to(pid):
-    own = {os.readlink(entry) for entry in Path(f"/proc/{pid}/fd").iterdir() if entry.is_socket()}
+    own = set()
+    for entry in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            own.add(os.readlink(entry))
     rows = [row.split() for row in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     return {row[2].partition(":")[0] for row in rows if f"socket:[{row[9]}]" in own} - {"00000000"}
 
@@ -31,6 +35,16 @@ def passing_blocks(stride, late_rank=None):
             sleep(0.05)
 
     return program
+
+
+def swap_between_second_ranks(me):
+    """Ranks 1 and 3 have no other peers, and so no connection to a third node."""
+    border, ghosts = (ctypes.create_string_buffer(BLOCK_BYTES) for _ in range(2))
+    send, receive = (Block(me.rank ^ 2, ctypes.addressof(each), BLOCK_BYTES) for each in (border, ghosts))
+    count = ctypes.c_size_t(me.rank in (1, 3))
+    while me.check(lc.lc_halo(me.world, ctypes.byref(send), count, ctypes.byref(receive), count), me.world):
+        me.say("step")
+        sleep(0.05)
 
 
 class Delays(unittest.TestCase):
@@ -92,6 +106,41 @@ class Delays(unittest.TestCase):
             job.network.drop([2], [1])
             job.promise_no_error(3)
             job.promise_progress()
+
+    def test_data_goes_round_a_dead_link_where_paths_may_open_slowly(self):
+        with Job([2] * 3, swap_between_second_ranks, PATH_SETUP="1s", **EACH_RANK_SENDS_ITS_OWN) as job:
+            job.warm_up(0.5)
+            job.network.drop([0], [1])
+            job.network.drop([1], [0])
+            job.promise_no_error(3.5)
+            job.promise_progress()
+
+    def test_data_goes_round_a_link_that_passes_only_the_start_of_a_dial(self):
+        with Job([1] * 4, passing_blocks(1)) as job:
+            job.warm_up(0.5)
+            job.network.drop([1], [2], above_bytes=70)
+            job.network.drop([2], [1], above_bytes=70)
+            job.go()
+            job.promise_no_error(3)
+            job.promise_progress()
+
+    def test_data_goes_round_a_dead_link_after_the_third_node_has_lost_its_first_rank(self):
+        def program(me):
+            me.sums()
+            me.world = me.derive(lc.lc_comm_shrink, me.world)
+            me.say("shrunk")
+            swap_between_second_ranks(me)
+
+        with Job([2] * 3, program, **EACH_RANK_SENDS_ITS_OWN) as job:
+            job.warm_up(0.5)
+            job.kill([4])
+            self.assertTrue(wait_until(lambda: len(job.events("shrunk")) == 5, monotonic() + 30))
+            sleep(0.5)
+            job.network.drop([0], [1])
+            cut_at = job.network.drop([1], [0])
+            errors = wait_until(lambda: job.events("error", cut_at), cut_at + 3)
+            promise(not errors and job.all_have("step", job.ranks(but=[4]), cut_at + 1),
+                    f"the data has not gone round: {errors}")
 
     def test_a_whole_cut_does_not_put_off_the_error_for_a_cut_of_tcp(self):
         for later_s in (0.15, 0.5, 0.9):
