@@ -11,8 +11,8 @@ HELPERS = """
             import threading, time
             def comes_true(condition, within_s=60):
                 return any(condition() or time.sleep(0.01) for _ in range(100 * within_s))
-            def mappings():
-                return open("/proc/self/maps").read().count("memfd:latecomer-")
+            def mapped_files():
+                return {line.split()[4] for line in open("/proc/self/maps") if "memfd:latecomer-" in line}
             def has_ended(pid=comm.broadcast(os.getpid(), 1)):
                 return not os.path.exists(f"/proc/{pid}")"""
 
@@ -41,15 +41,15 @@ class Leaving(ProgramTest):
 
     def test_a_communicator_is_freed_once_every_rank_has_dropped_its_result(self):
         self.output_of(run_ranks(HELPERS + """
-            first, kept = mappings(), []
+            first, kept = mapped_files(), []
             for step in range(10):
                 with comm.split(comm.rank % 2) if step % 2 else comm.dup() as part:
                     kept = [*kept[len(kept) - comm.rank:], (part.allreduce_shared([step] * 9999, "max"), step)]
                 assert all((total == value).all() for total, value in kept)
-            assert mappings() > first
+            assert mapped_files() > first
             del kept
             comm.dup().free()
-            assert comes_true(lambda: mappings() == first), (first, mappings())"""))
+            assert comes_true(lambda: mapped_files() == first), (first, mapped_files())"""))
 
     def test_the_last_to_stay_still_keeps_the_buffers(self):
         self.output_of(run_ranks("""
