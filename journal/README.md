@@ -10,7 +10,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 ## Bugs
 
 [bugs/](bugs) has a page for each bug that was fixed after c4d0b85: how it showed, its cause, the fix, its test and its cost. See also
-[their list](fixed-before-the-release.md), [what they cost together](what-the-fixes-cost.md), and [the check of the promises after them](independent-check-5.md).
+[their list](fixed-before-the-release.md), [what they cost together](what-the-fixes-cost.md), [what the later ones cost](what-the-bug-round-costs.md), and [the check of the promises after them](independent-check-5.md).
 
 ## Exact sums
 
@@ -134,7 +134,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Why did 8,192 ranks take so long to start?](starting-a-large-job.md) | Each rank unpacked and hashed every record. Tables now hold only what neighbours do not share. |
 | [Do 8,192 ranks keep the promises through faults on small machines?](faults-on-machines-that-stall.md) | One loss costs one shrink, and no value is wrong. Up to 4% of the errors are late. |
 | [What if healthy machines stall for a second?](machines-that-stall.md) | Those who saw a rank after the loss answer the roll call for it. No stall of 1.3 s evicts anybody on a quick network. |
-| [Why did 8,192 healthy ranks fail?](bounded-answers-to-delay.md) | Dials and appeals in answer to a delay made busy machines busier. Those are now bounded, but 4 of 15 jobs with a pause still lost healthy ranks. |
+| [Why did 8,192 healthy ranks fail?](bounded-answers-to-delay.md) | Dials and appeals in answer to a delay made busy machines busier. Those are now bounded, but 5 of 18 jobs with a pause still lost healthy ranks. |
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained, with packets too far apart to be taken for one. With that mended, 1 job in 2,100 still fails. |
 | [Does the watchdog make ranks late?](watchdogs-in-step.md) | In every step of a large job, it did. All now wake at the same moments. |
