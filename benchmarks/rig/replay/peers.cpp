@@ -88,8 +88,10 @@ class Peers {
                                        comes_down ? sum::Form::kRaw : sum::Form::kPartial,
                                        digest_of(keys_.bodies, body)}});
       gist.from = row.from;
-      if (slots::is_veiled({.operation = part.operation, .label = row.label}))
+      if (slots::is_veiled({.operation = part.operation, .label = row.label})) {
         keys_.veil(gist, body, body.data());
+        gist.digest ^= keys_.pad_of(gist);
+      }
       slots::Stream& stream = *std::ranges::find_if(streams, [&](const slots::Stream& each) {
         return each.has_sender(row.from) && each.stage == row.label.stage;
       });
