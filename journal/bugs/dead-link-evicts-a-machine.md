@@ -21,3 +21,5 @@ An independent tester (a model) of the late fixes found three ways in which one 
 | `LATECOMER_PATH_SETUP` was set | No relay was taken without a connection to it | One is, after that time |
 
 Each has a test in `tests/faults/detection/delays_test.py` that failed before.
+
+The same tester then showed the first with a frozen rank, whose idle connection still counted as healthy. With one relay for each node, that hid its living neighbours. f3f81d39 could take such a rank too. Relays are now members of a communicator in use, and `faults.data_goes_round_a_dead_link_beside_a_frozen_rank_that_was_left_out` has that.

@@ -259,9 +259,11 @@ std::vector<JobRank> TcpDialer::relays_to(JobRank peer, bool may_be_strangers) c
     if (const uint32_t node = node_of(relay); node != target && node != node_of(self_))
       by_distance.try_emplace({std::max(node, target) - std::min(node, target), node}, relay);
   };
-  std::ranges::for_each(healthy_peers(), add);
-  if (by_distance.empty() && may_be_strangers && nodes_.first_ranks)
-    std::ranges::for_each(nodes_.first_ranks(peer), add);
+  const auto members = nodes_.members_with ? nodes_.members_with(peer) : std::span<const JobRank>();
+  for (const JobRank known : healthy_peers()) {
+    if (members.empty() || std::ranges::find(members, known) != members.end()) add(known);
+  }
+  if (by_distance.empty() && may_be_strangers) std::ranges::for_each(members, add);
   const auto relays = std::views::values(by_distance);
   return {relays.begin(), relays.end()};
 }

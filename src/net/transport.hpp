@@ -158,8 +158,8 @@ class Transport {
   // So that data can go round a dead link, through a third node.
   struct Nodes {
     std::span<const uint32_t> node_of;  // By process.
-    // A living process on each node that works with that peer.
-    std::function<std::vector<JobRank>(JobRank peer)> first_ranks;
+    // The processes that still work with that peer. Others may be frozen, though connected.
+    std::function<std::span<const JobRank>(JobRank peer)> members_with;
   };
   virtual void know_nodes(const Nodes& /*nodes*/) {}
   // A cut is to be reported this much sooner, because its verdicts will take that much longer.

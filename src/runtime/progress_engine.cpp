@@ -67,7 +67,7 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
       players_.wake_fd());
-  transport_->know_nodes({roster.node_of, [this](JobRank peer) { return first_ranks_with(peer); }});
+  transport_->know_nodes({roster.node_of, [this](JobRank peer) { return members_with(peer); }});
   enlist_for_exit();
 }
 

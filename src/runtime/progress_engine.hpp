@@ -156,7 +156,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   Landings& keeper_of(net::Landing landing);
   // The largest communicator with `peer` that has not failed, if any.
   const Group* group_in_use_with(JobRank peer) const;
-  std::vector<JobRank> first_ranks_with(JobRank peer) const;
+  std::span<const JobRank> members_with(JobRank peer) const;
   void age_report(Time now);
   Time time_of_arrival(bool has_payload);
   uint64_t backlog_of_others() const;

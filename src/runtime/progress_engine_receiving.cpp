@@ -165,12 +165,9 @@ void ProgressEngine::on_cut_off(JobRank peer, const std::string& reason, Culprit
   if (group_in_use_with(peer) != nullptr) deps_.watchdog.report_lost(peer, reason, node);
 }
 
-std::vector<JobRank> ProgressEngine::first_ranks_with(JobRank peer) const {
-  std::vector<JobRank> ranks;
+std::span<const JobRank> ProgressEngine::members_with(JobRank peer) const {
   const Group* group = group_in_use_with(peer);
-  for (NodeId node = 0; group != nullptr && node < group->layout().node_count(); ++node)
-    ranks.push_back(group->engine_of(node));
-  return ranks;
+  return group != nullptr ? group->members : std::span<const JobRank>();
 }
 
 const Group* ProgressEngine::group_in_use_with(JobRank peer) const {

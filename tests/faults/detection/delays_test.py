@@ -125,15 +125,21 @@ class Delays(unittest.TestCase):
             job.promise_progress()
 
     def test_data_goes_round_a_dead_link_after_the_third_node_has_lost_its_first_rank(self):
+        self.lose_rank_4_and_then_a_link(Job.kill, swap_between_second_ranks)
+
+    def test_data_goes_round_a_dead_link_beside_a_frozen_rank_that_was_left_out(self):
+        self.lose_rank_4_and_then_a_link(Job.stop, summing(1 << 16))
+
+    def lose_rank_4_and_then_a_link(self, fault, then):
         def program(me):
             me.sums()
             me.world = me.derive(lc.lc_comm_shrink, me.world)
             me.say("shrunk")
-            swap_between_second_ranks(me)
+            then(me)
 
         with Job([2] * 3, program, **EACH_RANK_SENDS_ITS_OWN) as job:
             job.warm_up(0.5)
-            job.kill([4])
+            fault(job, [4])
             self.assertTrue(wait_until(lambda: len(job.events("shrunk")) == 5, monotonic() + 30))
             sleep(0.5)
             job.network.drop([0], [1])
