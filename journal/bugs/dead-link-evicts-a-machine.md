@@ -23,3 +23,5 @@ An independent tester (a model) of the late fixes found three ways in which one 
 Each has a test in `tests/faults/detection/delays_test.py` that failed before.
 
 The same tester then showed the first with a frozen rank, whose idle connection still counted as healthy. With one relay for each node, that hid its living neighbours. f3f81d39 could take such a rank too. Relays are now members of a communicator in use, and `faults.data_goes_round_a_dead_link_beside_a_frozen_rank_that_was_left_out` has that.
+
+One case is open, and f3f81d39 has it too. If the link is dead first, and the rank that relays round it then freezes, the shrunken job loses a healthy machine as well (3 of 3). The rule about members did not mend it, and its cause has not been traced.
