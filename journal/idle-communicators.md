@@ -40,3 +40,11 @@ Between nodes, what the engine has received adds 0.6 MiB a node to each, for 10 
 
 - **That the shared blocks were all.** A process's own list of blocks had 40 KiB, all touched, so it now lies in the file, where only one page is.
   And a call that is too long for its window leaves 4 MiB in the C library's arena of each `lc-stream` thread. That is not mended.
+
+## The test that failed by chance
+
+The test compared twenty, of which the last had summed once since its trim, with a first that had summed three times. It allowed a tenth more, and failed once in a whole run of CI.
+Both figures vary with the order of arrival. In 70 runs the first took 6.3 to 7.2 MB a rank and the last 4.4 to 5.7. In the failure the first took 5.1, about one block less for the node, and the twenty a usual 6.2. That failure did not repeat in about 120 runs.
+
+**The test had passed only because the first usually touches a block more than the last.** The nineteen idle ones keep 1.1 to 1.3 MB a rank, private memory included, which is a fifth of one in use and no tenth.
+It now leaves the one in use out, and holds the others to 80 KiB a rank each, or 1.56 MB. The old limit usually left them 1.7 MB. One block that is not given back adds 1 MB.

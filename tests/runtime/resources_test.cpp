@@ -5,6 +5,7 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -17,17 +18,26 @@ constexpr int64_t kMiB = 1 << 20;
 
 class Resources : public Job {
  protected:
-  // The mean over ranks of private memory, and of the pages in their nodes' communicator files.
-  int64_t bytes_a_rank() {
-    comm.barrier();
-    int64_t bytes = private_bytes();
-    const bool first_on_node = rank == 0 || comm.node(rank) != comm.node(rank - 1);
+  // The bytes in each of this node's communicator files.
+  static std::map<ino_t, int64_t> files() {
+    std::map<ino_t, int64_t> bytes;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       std::error_code gone;
       struct stat status {};
       const bool ours = read_symlink(entry, gone).string().starts_with("/memfd:latecomer-comm");
-      if (ours && first_on_node && stat(entry.path().c_str(), &status) == 0)
-        bytes += status.st_blocks * 512;
+      if (ours && stat(entry.path().c_str(), &status) == 0)
+        bytes[status.st_ino] += status.st_blocks * 512;
+    }
+    return bytes;
+  }
+
+  // The mean over ranks of private memory, and of the pages in their nodes' communicator files.
+  int64_t bytes_a_rank(std::optional<ino_t> left_out = std::nullopt) {
+    comm.barrier();
+    int64_t bytes = private_bytes();
+    const bool first_on_node = rank == 0 || comm.node(rank) != comm.node(rank - 1);
+    for (const auto& [file, in_file] : files()) {
+      if (first_on_node && file != left_out) bytes += in_file;
     }
     return comm.allreduce(bytes) / size;
   }
@@ -102,8 +112,9 @@ TEST_F(Resources, AShrinkGivesBackTheFailedCommunicatorsPages) {
   EXPECT_LT(bytes_a_rank() - before, one_generation / 2);
 }
 
-// Between nodes, the engine gives back what it has received only after 10 to 20 s.
-TEST_F(Resources, TheBuffersOfTwentyIdleCommunicatorsCostUnderATenthMoreThanOnes) {
+// Between nodes, the engine gives back what it has received only after 10 to 20 s. The pages that a
+// sum touches vary by a quarter with the order of arrival, so the one that keeps them is left out.
+TEST_F(Resources, NineteenIdleCommunicatorsKeepUnderEightyKibibytesARankEach) {
   if (comm.node(size - 1) != 0) GTEST_SKIP() << "it would take too long";
   const std::vector<double> in = input_of(rank, kMiB / 2);
   const std::vector<double> total = total_of(size, in.size());
@@ -113,14 +124,20 @@ TEST_F(Resources, TheBuffersOfTwentyIdleCommunicatorsCostUnderATenthMoreThanOnes
     EXPECT_TRUE(out == total);
   };
   std::vector<latecomer::Communicator> all;
-  while (all.size() < 20) all.push_back(comm.dup());
-  const int64_t before = bytes_a_rank();
+  while (all.size() < 19) all.push_back(comm.dup());
+  const std::map<ino_t, int64_t> older = files();
+  all.push_back(comm.dup());
+  std::optional<ino_t> last;
+  for (const auto& [file, bytes] : files()) {
+    if (!older.contains(file)) last = file;
+  }
+  const int64_t most = kMiB * 19 * 80 / 1024;
+  const int64_t before = bytes_a_rank(last);
   for (int i = 0; i < 3; ++i) sum_on(all.front());
-  const int64_t most = (bytes_a_rank() - before) * 11 / 10;
   for (int pass = 0; pass < 2; ++pass) std::ranges::for_each(all, sum_on);
-  for (int look = 0; look < 300 && bytes_a_rank() - before >= most; ++look)
+  for (int look = 0; look < 300 && bytes_a_rank(last) - before >= most; ++look)
     std::this_thread::sleep_for(100ms);
-  EXPECT_LT(bytes_a_rank() - before, most);
+  EXPECT_LT(bytes_a_rank(last) - before, most);
 }
 
 // What came for the late rank before its call goes back only after 10 to 20 s.
