@@ -33,7 +33,7 @@ Boards are never trimmed, since a paused player relies on their stamps. Nor is a
 | of twenty, after a sum on each | | 22 |
 | private memory of each further one, KiB a rank | 90 | 61 |
 
-The goal was that twenty cost under a tenth more than one. Their buffers do. With the bookkeeping that each has from its making, they cost about 6 MiB more on these four ranks, **which is a quarter.**
+The goal was that twenty cost under a tenth more than one. It is missed. With the bookkeeping that each has from its making, they cost about 6 MiB more on these four ranks, **which is a quarter.**
 Between nodes, what the engine has received adds 0.6 MiB a node to each, for 10 to 20 s.
 
 ## Wrong guesses
@@ -47,4 +47,5 @@ The test compared twenty, of which the last had summed once since its trim, with
 Both figures vary with the order of arrival. In 70 runs the first took 6.3 to 7.2 MB a rank and the last 4.4 to 5.7. In the failure the first took 5.1, about one block less for the node, and the twenty a usual 6.2. That failure did not repeat in about 120 runs.
 
 **The test had passed only because the first usually touches a block more than the last.** The nineteen idle ones keep 1.1 to 1.3 MB a rank, private memory included, which is a fifth of one in use and no tenth.
-It now leaves the one in use out, and holds the others to 80 KiB a rank each, or 1.56 MB. The old limit usually left them 1.7 MB. One block that is not given back adds 1 MB.
+It now holds the idle ones to 80 KiB a rank each, or 1.56 MB. The old limit left them 1.4 to 2.7 MB. A full block that is not given back adds 1 MB.
+A second reader (a model) accepted it, and asked for a bound on the one in use. That is its count of blocks, 32 MiB, which is looser than the 23 or so that the old test left it.

@@ -186,7 +186,7 @@ Each page has the method and the ranges. Real figures are of three runs or more,
 | A halo in 1.5 times MPI's time | 1.9 to 2.0 on 4 x 8, and 3.5 among lone ranks | [halos](halo-script.md) |
 | All-to-alls in MPI's time, or half for uneven blocks | 0.48 to 1.6, and 0.38 to 0.76 | the same |
 | Python in mpi4py's time | Missed in four cases of six, rough | [Python](python.md) |
-| Twenty idle communicators in a tenth more memory than one | Met for their buffers, but a quarter more in all | |
+| Twenty idle communicators in a tenth more memory than one | Missed. Their buffers go back, but their bookkeeping makes it a quarter more | |
 | 8,192 real ranks within twice their limit, and started in 5 s | Five times, and **twice as slow as at b09776ae;** 4.4 and 8.4 s. Single runs. | [real time](where-the-time-goes.md#the-third-answer) |
 | Every error within 2 s on 256 small machines | Up to 4% are late | [faults](faults-on-machines-that-stall.md) |
 | Two silent hosts replaced as quickly as one | Only if the job has a checkpoint | [stalls](machines-that-stall.md) |

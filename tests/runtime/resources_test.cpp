@@ -113,7 +113,7 @@ TEST_F(Resources, AShrinkGivesBackTheFailedCommunicatorsPages) {
 }
 
 // Between nodes, the engine gives back what it has received only after 10 to 20 s. The pages that a
-// sum touches vary by a quarter with the order of arrival, so the one that keeps them is left out.
+// sum touches vary by a quarter with the order of arrival, so the one in use is counted apart.
 TEST_F(Resources, NineteenIdleCommunicatorsKeepUnderEightyKibibytesARankEach) {
   if (comm.node(size - 1) != 0) GTEST_SKIP() << "it would take too long";
   const std::vector<double> in = input_of(rank, kMiB / 2);
@@ -127,7 +127,8 @@ TEST_F(Resources, NineteenIdleCommunicatorsKeepUnderEightyKibibytesARankEach) {
   while (all.size() < 19) all.push_back(comm.dup());
   const std::map<ino_t, int64_t> older = files();
   all.push_back(comm.dup());
-  std::optional<ino_t> last;
+  ASSERT_EQ(files().size(), older.size() + 1);
+  ino_t last = 0;
   for (const auto& [file, bytes] : files()) {
     if (!older.contains(file)) last = file;
   }
@@ -138,6 +139,9 @@ TEST_F(Resources, NineteenIdleCommunicatorsKeepUnderEightyKibibytesARankEach) {
   for (int look = 0; look < 300 && bytes_a_rank(last) - before >= most; ++look)
     std::this_thread::sleep_for(100ms);
   EXPECT_LT(bytes_a_rank(last) - before, most);
+  // Each rank's input, and two blocks each of partial sums and of results.
+  EXPECT_LE(files().at(last), 4 * kMiB * (size + 4));
+  EXPECT_GE(files().at(last), 4 * kMiB);
 }
 
 // What came for the late rank before its call goes back only after 10 to 20 s.
